@@ -210,6 +210,26 @@ groups:
         annotations:
           summary: The node reaches only {{ $value }} validators, itself included, and another node reaches more
           runbook: docs/runbook.md#a-node-is-not-ready
+      - alert: HandoffProgramOutdated
+        expr: handoff_is_outdated == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The chain has activated a protocol version that the node lacks, so it neither serves nor votes
+          runbook: docs/runbook.md#upgrade-a-running-chain
+      - alert: HandoffUpgradeNeeded
+        expr: handoff_upgraded_stake_ratio and handoff_needs_upgrade == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the stake has a protocol version that the node or its signer lacks, and it activates at 5/6"
+          runbook: docs/runbook.md#upgrade-a-running-chain
+      - alert: HandoffValidatorNotUpgraded
+        expr: max without (instance) (handoff_outdated_validator_stake and ignoring (account, address) handoff_upgraded_stake_ratio > 2 / 3)
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Validator {{ $labels.account }} at {{ $labels.address }}, with stake {{ printf "%.0f" $value }}, has not upgraded
+          runbook: docs/runbook.md#upgrade-a-running-chain
       - alert: HandoffTrustExpired
         expr: handoff_is_trust_expired == 1
         labels: { severity: critical }

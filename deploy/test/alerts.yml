@@ -243,3 +243,39 @@ tests:
             exp_annotations:
               summary: The signer had a standby within the last day, and none follows the chain now
               runbook: docs/keys.md#standby-nodes
+
+  - name: Half of the stake upgrades, then three quarters, and the version activates
+    interval: 1m
+    input_series:
+      - { series: 'handoff_upgraded_stake_ratio{instance="a"}', values: 0x4 0.5x14 0.75x19 0x5 }
+      - { series: 'handoff_needs_upgrade{instance="a"}', values: 0x4 1x34 0x5 }
+      - { series: 'handoff_is_outdated{instance="a"}', values: 0x39 1x5 }
+      - {
+          series: 'handoff_outdated_validator_stake{instance="a",account="aa",address="host:7400"}',
+          values: _x5 1000x34,
+        }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: HandoffUpgradeNeeded }
+      - eval_time: 10m
+        alertname: HandoffUpgradeNeeded
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations:
+              summary: 50% of the stake has a protocol version that the node or its signer lacks, and it activates at 5/6
+              runbook: docs/runbook.md#upgrade-a-running-chain
+      - { eval_time: 19m, alertname: HandoffValidatorNotUpgraded }
+      - eval_time: 35m
+        alertname: HandoffValidatorNotUpgraded
+        exp_alerts:
+          - exp_labels: { severity: warning, account: aa, address: "host:7400" }
+            exp_annotations:
+              summary: Validator aa at host:7400, with stake 1000, has not upgraded
+              runbook: docs/runbook.md#upgrade-a-running-chain
+      - { eval_time: 39m, alertname: HandoffProgramOutdated }
+      - eval_time: 41m
+        alertname: HandoffProgramOutdated
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations:
+              summary: The chain has activated a protocol version that the node lacks, so it neither serves nor votes
+              runbook: docs/runbook.md#upgrade-a-running-chain

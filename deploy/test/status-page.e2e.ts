@@ -173,6 +173,28 @@ test("the page lists every change of its epochs", TEST_OPTIONS, async (context) 
   await checkLayouts(page, "changes");
 });
 
+test("the page shows who has not upgraded", TEST_OPTIONS, async (context) => {
+  const { nodes } = await startDevnet(context, "--epoch-seconds 600 --rate 0");
+  const [{ api_url: targetUrl, account, peer_address: address }] = nodes;
+  const upgrade = {
+    version: 9,
+    release: "0.9.0",
+    stage: "announced",
+    upgraded_stake: "900",
+    required_stake: "1000",
+    total_stake: "1200",
+    outdated_validators: [{ account, stake: "300", address }],
+  };
+  const editResponse: Gateway["editResponse"] = (path, body) => {
+    if (path.split("?")[0] === "/v1/status") Object.assign(body.protocol as object, { upgrade });
+  };
+  const page = await openPage(context, { targetUrl, editResponse });
+  await waitForText(page, "#upgrade", "version 9", "75.0%", "8.3% more", account, address);
+  await checkLayouts(page, "upgrade");
+  Object.assign(upgrade, { stage: "confirmed", upgraded_stake: "1200", outdated_validators: [] });
+  await waitForText(page, "#upgrade", "the next epoch has the version");
+});
+
 test("the page names the validators that stop the chain", TEST_OPTIONS, async (context) => {
   const { nodes } = await startDevnet(context, "--epoch-seconds 600 --rate 200");
   const page = await openPage(context, {

@@ -24,6 +24,8 @@ pub enum AbsenceReason {
     Stalled,
     /// It reports that it signs no votes, or it reports nothing and is in no recent certificate.
     NotVoting,
+    /// Its program lacks the chain's protocol version.
+    Outdated,
     /// It is connected, but has not done the step that a late handoff waits for.
     StepPending,
 }
@@ -40,6 +42,7 @@ impl AbsenceReason {
             Self::CatchingUp => "catching_up",
             Self::Stalled => "stalled",
             Self::NotVoting => "not_voting",
+            Self::Outdated => "outdated",
             Self::StepPending => "step_pending",
         }
     }

@@ -19,6 +19,7 @@ mod schema;
 mod state;
 mod status;
 mod transaction;
+mod upgrade;
 
 pub use account::{ParseAccountError, format_checksummed_account, parse_account};
 pub use balance::{AccountEntries, BalanceInfo, BalanceProofInfo, MAX_REWOUND_ENTRIES};
@@ -35,6 +36,7 @@ pub use schema::normalize_openapi_document;
 pub use state::{StateProofInfo, StateValue};
 pub use status::*;
 pub use transaction::*;
+pub use upgrade::{OutdatedValidator, ProtocolStatus, UpgradeProgress, UpgradeStage};
 
 /// The largest request body: enough for a full batch of transfers.
 pub const MAX_BODY_BYTES: usize = 1 << 20;

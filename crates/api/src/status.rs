@@ -7,7 +7,7 @@ use handoff_types::{
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{DiskUsage, EpochPhase, LateHandoff, MissingValidator};
+use crate::{DiskUsage, EpochPhase, LateHandoff, MissingValidator, ProtocolStatus};
 
 /// Whether a node signs consensus messages after its last start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
@@ -39,6 +39,8 @@ pub struct Status {
     /// Always `local`.
     pub scope: String,
     pub software_version: String,
+    /// A node before release 0.6.0 omits it.
+    pub protocol: Option<ProtocolStatus>,
     pub chain_name: String,
     pub chain_id: ChainId,
     /// It tells apart two chains with the same name. A node of release 0.3.0 omits it.

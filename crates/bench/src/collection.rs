@@ -143,6 +143,7 @@ impl ChainReader {
         let (info, transcript) = result.with_context(|| format!("cannot read epoch {epoch}"))?;
         Ok(EpochRecord {
             answer: (&info).into(),
+            protocol_version: info.protocol_version,
             validators: info.validators,
             start_position: info.start_position,
             start_timestamp_ms: info.start_timestamp_ms,

@@ -91,6 +91,11 @@ pub trait Environment {
         Vec::new()
     }
 
+    /// The indices of the nodes whose program lacks the version that the run has activated.
+    fn list_outdated_indices(&self) -> Vec<usize> {
+        Vec::new()
+    }
+
     /// The nodes that must serve at the end of the run.
     async fn list_running_nodes(&self) -> Vec<Arc<Node>>;
 }
@@ -324,10 +329,14 @@ impl<'a> Driver<'a> {
         history.submissions = std::mem::take(&mut *network.submissions.lock());
         history.checkpoints =
             timeline.first_checkpoints.values().map(|(_, signed)| signed.clone()).collect();
+        history.outdated_node_indices = environment.list_outdated_indices();
+        // A slow upgrade extends the run until its activation.
+        let Range { start, end } = self.list_epochs();
+        let activation_end = timeline.find_activation().map_or(0, |(epoch, _)| epoch.0);
         report.add_latencies(
             &history.submissions,
             &timeline,
-            self.list_epochs(),
+            start..end.max(activation_end),
             load_us,
             Some(&scraper),
         );

@@ -12,8 +12,8 @@ use anyhow::{Context, Result};
 use handoff_crypto::Transcript;
 use handoff_devnet::{Acknowledgement, Submission};
 use handoff_types::{
-    AccountId, Amount, Epoch, Genesis, GroupKey, Hash, LogEntry, Position, Receipt,
-    SignedCheckpoint, SignedHandoff, Transaction, Validator, hex_encoded,
+    AccountId, Amount, Epoch, Genesis, GroupKey, Hash, LogEntry, Position, ProtocolVersion,
+    Receipt, SignedCheckpoint, SignedHandoff, Transaction, Validator, hex_encoded,
 };
 use serde::Serialize;
 
@@ -50,6 +50,7 @@ pub struct BalanceAnswer {
 pub struct EpochRecord {
     #[serde(flatten)]
     pub answer: EpochAnswer,
+    pub protocol_version: ProtocolVersion,
     pub validators: Vec<Validator>,
     pub start_position: Position,
     pub start_timestamp_ms: u64,
@@ -89,6 +90,8 @@ pub struct History {
     pub served_leaves: BTreeMap<u64, Hash>,
     /// The distinct checkpoints of the proved pages.
     pub page_checkpoints: Vec<SignedCheckpoint>,
+    /// The nodes that kept a program without the last epoch's protocol version.
+    pub outdated_node_indices: Vec<usize>,
     /// The answers that were already wrong when they arrived.
     pub wrong_answers: Vec<String>,
     /// The first checkpoint of each epoch, which ended its gate.

@@ -40,7 +40,10 @@ pub struct HostArguments {
 
 fn check_fault(fault: &Fault) -> Result<()> {
     ensure!(
-        !matches!(fault.action, FaultAction::WipeDisk | FaultAction::RollbackDisk),
+        !matches!(
+            fault.action,
+            FaultAction::WipeDisk | FaultAction::RollbackDisk | FaultAction::Upgrade
+        ),
         "action is {:?}, which only `run` supports",
         fault.action
     );

@@ -11,6 +11,7 @@ use handoff_devnet::{
 };
 use handoff_types::Epoch;
 
+use crate::activation::ActivationReport;
 use crate::driver::{Driver, Environment, Output, OutputArguments, print_progress};
 use crate::faults::Faults;
 use crate::report::{Report, find_maximum};
@@ -40,6 +41,10 @@ pub struct RunArguments {
     /// A scenario with faults inside the process always uses this program's own.
     #[arg(long)]
     node_program: Option<PathBuf>,
+    /// The program to which the action `upgrade` moves the nodes. The chain starts with the oldest
+    /// protocol version of this one, which --node-program must speak.
+    #[arg(long, value_name = "P")]
+    upgrade_program: Option<PathBuf>,
 }
 
 struct LocalEnvironment {
@@ -63,6 +68,11 @@ impl Environment for LocalEnvironment {
 
     fn read_usage(&self) -> Option<Usage> {
         Some(self.cluster.read_usage())
+    }
+
+    fn list_outdated_indices(&self) -> Vec<usize> {
+        let nodes = self.cluster.list_nodes().into_iter();
+        nodes.filter(|local| self.faults.is_outdated(local)).map(|local| local.node.index).collect()
     }
 
     async fn list_running_nodes(&self) -> Vec<Arc<Node>> {
@@ -103,6 +113,14 @@ pub fn run_locally(arguments: RunArguments) -> Result<ExitCode> {
     // Real clients have machines of their own. Here they would wait for a core behind the nodes.
     let program = find_node_program(&scenario, arguments.node_program)?;
     let program = ["nice".into(), "-n".into(), "9".into(), program];
+    let upgrade_program = arguments.upgrade_program;
+    ensure!(
+        upgrade_program.is_some() == scenario.has_upgrade(),
+        "--upgrade-program is required by a fault with the action upgrade, and invalid without one"
+    );
+    if let Some(path) = &upgrade_program {
+        ensure!(path.is_file(), "--upgrade-program {} does not exist", path.display());
+    }
     let mut output = Output::create(arguments.output)?;
     let parent = arguments.directory.unwrap_or_else(std::env::temp_dir);
     std::fs::create_dir_all(&parent)
@@ -130,7 +148,7 @@ pub fn run_locally(arguments: RunArguments) -> Result<ExitCode> {
         let cluster = Arc::new(cluster);
         let report = tokio::select! {
             () = interrupt => None,
-            report = run_cluster(&scenario, &cluster, &mut output) => Some(report),
+            report = run_cluster(&scenario, &cluster, upgrade_program, &mut output) => Some(report),
         };
         cluster.stop_nodes().await?;
         anyhow::Ok(report)
@@ -162,6 +180,7 @@ fn delete_node_data(directory: &Path) -> Result<()> {
 async fn run_cluster(
     scenario: &Scenario,
     cluster: &Arc<LocalCluster>,
+    upgrade_program: Option<PathBuf>,
     output: &mut Output,
 ) -> Result<Report> {
     let network = &cluster.network;
@@ -172,13 +191,29 @@ async fn run_cluster(
     let start = network.wait_for_event(Event::new(Epoch(0), EventKind::EpochStart));
     tokio::time::timeout(scenario.get_timeout(), start).await.context("the chain did not start")?;
 
-    let faults = Arc::new(Faults::new(scenario, cluster.clone(), driver.probes.clone()));
+    let faults =
+        Arc::new(Faults::new(scenario, cluster.clone(), driver.probes.clone(), upgrade_program));
     let environment = LocalEnvironment { cluster: cluster.clone(), faults: faults.clone() };
     let mut report = driver.run_scenario(&environment, cluster.clone(), output).await;
     report.faults = faults.collect_reports(&report.leaders).await;
     report.max_time_to_serve_ms =
         find_maximum(report.faults.iter().map(|fault| fault.max_time_to_serve_ms));
+    let faults_ms = report.faults.iter().filter_map(|fault| {
+        let recovery_ms =
+            fault.max_time_to_serve_ms.filter(|_| fault.action != FaultAction::Upgrade);
+        Some((
+            fault.start_time_ms?,
+            fault.end_time_ms.unwrap_or(f64::MAX) + recovery_ms.unwrap_or(0.0),
+        ))
+    });
+    let activation = network.timeline.borrow().find_activation();
+    report.activation = activation.and_then(|activation| {
+        ActivationReport::new(activation, &report.handoffs, &Vec::from_iter(faults_ms))
+    });
     if report.errors.is_empty() {
+        report
+            .errors
+            .extend(faults.check_outdated_nodes().await.err().map(|error| format!("{error:#}")));
         report.errors.extend(cluster.check_processes().err().map(|error| error.to_string()));
         report.errors.extend(report.faults.iter().filter_map(|fault| fault.find_error()));
     }

@@ -1,5 +1,6 @@
 //! `handoff-bench`: runs scenarios on real processes and checks what their clients saw.
 
+mod activation;
 mod check;
 mod collection;
 mod dkg;

@@ -11,6 +11,7 @@ use handoff_devnet::{
 use handoff_types::{AccountId, Epoch, Outcome, Validator, get_encoded_size};
 use serde::{Deserialize, Serialize};
 
+use crate::activation::ActivationReport;
 use crate::check::Violation;
 use crate::faults::FaultReport;
 use crate::history::{EpochRecord, History};
@@ -71,6 +72,8 @@ pub struct Report {
     pub unsent_reads: usize,
     pub refused_reads: BTreeMap<String, u64>,
     pub checked: BTreeMap<&'static str, usize>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub activation: Option<ActivationReport>,
     pub handoffs: Vec<HandoffReport>,
     pub faults: Vec<FaultReport>,
     pub drivers: Vec<DriverReport>,
@@ -353,6 +356,13 @@ impl Report {
             "  {:<20}{term_timeout_count} timeouts, {takeover_count} takeovers",
             "failed terms"
         );
+        if let Some(ActivationReport { p99, commit_gap, has_faults, .. }) = &self.activation {
+            let note = if *has_faults { " (with faults)" } else { "" };
+            println!(
+                "  {:<20}{p99}{note}\n  {:<20}{commit_gap}{note}",
+                "activation p99", "activation gap"
+            );
+        }
         if self.refused > 0 {
             println!(
                 "  {:<20}{}, p99 {}",
@@ -374,7 +384,9 @@ impl Report {
             count_cores(self.harness_cpu_seconds)
         );
         for FaultReport { number, action, max_lead_ms, lead_durations_ms, .. } in &self.faults {
-            if max_lead_ms.is_some() && *action != FaultAction::Regions {
+            if max_lead_ms.is_some()
+                && !matches!(action, FaultAction::Regions | FaultAction::Upgrade)
+            {
                 let (count, longest) = (lead_durations_ms.len(), format_ms(*max_lead_ms));
                 println!(
                     "  fault {number} ({action:?}): its nodes led {count} times, at most {longest}"

@@ -8,7 +8,7 @@ use handoff_devnet::{
     ChurnSettings, Event, EventKind, KeySource, LoadSettings, NetworkSpec, StakeDistribution,
 };
 use handoff_types::limits::MAX_VALIDATORS;
-use handoff_types::{Epoch, Parameters};
+use handoff_types::{Epoch, Parameters, VersionRange};
 use serde::{Deserialize, Serialize};
 
 use crate::injector::Effect;
@@ -62,12 +62,16 @@ pub enum FaultAction {
     Censor,
     WithholdingAggregator,
     Regions,
+    Upgrade,
 }
 
 impl FaultAction {
     /// Whether the fault is applied inside the node's process.
     pub fn requires_hooks(self) -> bool {
-        !matches!(self, Self::Kill | Self::Pause | Self::WipeDisk | Self::RollbackDisk)
+        !matches!(
+            self,
+            Self::Kill | Self::Pause | Self::WipeDisk | Self::RollbackDisk | Self::Upgrade
+        )
     }
 }
 
@@ -100,8 +104,16 @@ pub struct Fault {
     /// After its trigger, the fault waits until the leader has committed a switch block.
     #[serde(default)]
     pub in_overlap: bool,
+    /// The fault belongs to the first handoff from `epoch` on that selects a new protocol version.
+    #[serde(default)]
+    pub in_activation: bool,
     #[serde(default)]
     pub omit_transactions: bool,
+    /// In an upgrade, the stake that keeps the old program, and the stake that returns to it once.
+    #[serde(default)]
+    pub never_stake_fraction: f64,
+    #[serde(default)]
+    pub rollback_stake_fraction: f64,
     pub duration_ms: Option<u64>,
     pub duration_epochs: Option<u64>,
     pub delay_ms: Option<u64>,
@@ -151,7 +163,8 @@ impl Fault {
             FaultAction::Kill
             | FaultAction::Pause
             | FaultAction::WipeDisk
-            | FaultAction::RollbackDisk => return None,
+            | FaultAction::RollbackDisk
+            | FaultAction::Upgrade => return None,
         })
     }
 
@@ -165,7 +178,38 @@ impl Fault {
         Some(Event { epoch, kind: self.at })
     }
 
+    fn validate_upgrade(&self) -> Result<()> {
+        let is_upgrade = self.action == FaultAction::Upgrade;
+        // With a sixth of the stake on the old program, no version would activate.
+        for (name, fraction, max) in [
+            ("never_stake_fraction", self.never_stake_fraction, 1.0 / 6.0),
+            ("rollback_stake_fraction", self.rollback_stake_fraction, 1.0),
+        ] {
+            ensure!(is_upgrade || fraction == 0.0, "{name} is valid only with the action upgrade");
+            ensure!(
+                (0.0..max).contains(&fraction),
+                "{name} is {fraction}, expected 0 to below {max:.3}"
+            );
+        }
+        let has_all_nodes =
+            self.select == Selector::All && self.count.is_none() && self.stake_fraction.is_none();
+        ensure!(
+            !is_upgrade || (has_all_nodes && self.duration_ms.is_some() && !self.in_activation),
+            "the action upgrade requires select = \"all\" and duration_ms, and takes no count, \
+             stake_fraction or in_activation"
+        );
+        ensure!(
+            !self.in_activation
+                || (self.at != EventKind::EpochStart
+                    && self.offset_ms >= 0
+                    && self.action != FaultAction::RollbackDisk),
+            "in_activation requires a trigger at or after the freeze, and another action than rollback_disk"
+        );
+        Ok(())
+    }
+
     fn validate(&self, handoff_count: u64) -> Result<()> {
+        self.validate_upgrade()?;
         self.get_start_event().check_trigger(self.offset_ms, handoff_count)?;
         ensure!(
             self.duration_ms.is_none() || self.duration_epochs.is_none(),
@@ -259,7 +303,21 @@ impl Scenario {
         for (fault, number) in self.faults.iter().zip(1..) {
             fault.validate(handoffs).with_context(|| format!("fault {number}"))?;
         }
+        let count = self.faults.iter().filter(|fault| fault.action == FaultAction::Upgrade).count();
+        ensure!(count <= 1, "{count} faults have the action upgrade, expected at most 1");
+        ensure!(
+            self.has_upgrade() || self.faults.iter().all(|fault| !fault.in_activation),
+            "in_activation requires a fault with the action upgrade"
+        );
+        ensure!(
+            !(self.has_upgrade() && self.faults.iter().any(Fault::requires_hooks)),
+            "the action upgrade runs other programs, so it excludes the faults inside a process"
+        );
         Ok(())
+    }
+
+    pub fn has_upgrade(&self) -> bool {
+        self.faults.iter().any(|fault| fault.action == FaultAction::Upgrade)
     }
 
     /// Returns the faults of a run whose epoch 0 is the chain's `first_epoch`.
@@ -284,7 +342,10 @@ impl Scenario {
 
     pub fn build_network_spec(&self) -> Result<NetworkSpec> {
         Ok(NetworkSpec {
-            protocol_version: Default::default(),
+            protocol_version: match self.has_upgrade() {
+                true => VersionRange::SUPPORTED.oldest,
+                false => VersionRange::SUPPORTED.newest,
+            },
             application: None,
             chain_name: format!("bench-{}", self.seed),
             keys: KeySource { seed: self.seed },
@@ -360,6 +421,7 @@ mod tests {
     fn invalid_scenarios_get_an_error_that_names_the_key() {
         let fault = "[[fault]]\nepoch = 0\nselect = 'all'\n";
         let regions = format!("{fault}at = 'freeze'\naction = 'regions'\ndelay_ms = 1\n");
+        let upgrade = format!("{fault}at = 'freeze'\naction = 'upgrade'\n");
         let cases = [
             (format!("{regions}jitter_ms = -1"), "jitter_ms"),
             (format!("{regions}jitter_ms = 2592000001"), "jitter_ms is 2592000001"),
@@ -367,6 +429,14 @@ mod tests {
                 format!("{regions}jitter_ms = 1").replace("regions", "slow"),
                 "jitter_ms is valid only",
             ),
+            (upgrade.clone(), "duration_ms"),
+            (
+                format!("{upgrade}duration_ms = 1\nnever_stake_fraction = 0.2"),
+                "never_stake_fraction is 0.2",
+            ),
+            (format!("{upgrade}duration_ms = 1\n{regions}"), "faults inside a process"),
+            (format!("{regions}rollback_stake_fraction = 0.1"), "only with the action upgrade"),
+            (format!("{regions}in_activation = true"), "in_activation requires"),
             ("validator = 3".to_owned(), "unknown field `validator`"),
             ("[load]\nrates = 1".into(), "unknown field `rates`"),
             ("[load]\nrate = -1".into(), "load.rate"),

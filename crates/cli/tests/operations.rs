@@ -167,6 +167,8 @@ fn documented_commands_run_a_network_from_ceremony_to_receipt() {
     let words = alerts.split(|character: char| !character.is_alphanumeric() && character != '_');
     // These have series only during an incident, where `api/diagnosis.rs` reads them.
     let incident_metrics = ["handoff_missing_validator_stake", "handoff_late_validator_stake"];
+    // This one has series only during an upgrade.
+    let words = words.filter(|name| *name != "handoff_outdated_validator_stake");
     // These need a remote signer, and `api/remote_signer.rs` and `api/standby.rs` read them.
     let signer_metrics = [
         "handoff_signer_is_connected",

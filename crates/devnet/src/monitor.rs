@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_api::Status;
+use handoff_api::{Status, UpgradeStage};
 use handoff_client::NodeClient;
 use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
@@ -76,6 +76,13 @@ fn record_status(network: &Network, status: &Status) {
         timeline
             .freeze_timestamps_ms
             .extend(status.freeze_timestamp_ms.map(|time_ms| (epoch, time_ms)));
-        timeline.record_event(Event::new(epoch, status.phase.into()), time_us)
+        let protocol = status.protocol.as_ref();
+        timeline
+            .protocol_versions
+            .extend(protocol.map(|protocol| (epoch, protocol.active_version)));
+        let stage = protocol.and_then(|protocol| Some(protocol.upgrade.as_ref()?.stage));
+        let is_selected = stage.is_some_and(|stage| stage != UpgradeStage::Announced);
+        let is_new_selection = is_selected && timeline.selecting_epochs.insert(epoch);
+        timeline.record_event(Event::new(epoch, status.phase.into()), time_us) || is_new_selection
     });
 }

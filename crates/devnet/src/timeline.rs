@@ -1,11 +1,11 @@
 //! When each step of each handoff was first observed at any node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use handoff_api::EpochPhase;
-use handoff_types::{Epoch, SignedCheckpoint};
+use handoff_types::{Epoch, ProtocolVersion, SignedCheckpoint};
 use serde::{Deserialize, Serialize};
 
 /// The steps of an epoch, in order.
@@ -80,6 +80,10 @@ pub struct Timeline {
     pub freeze_timestamps_ms: BTreeMap<Epoch, u64>,
     /// The first checkpoint that was received with each epoch's key, and when. Not verified.
     pub first_checkpoints: BTreeMap<Epoch, (u64, SignedCheckpoint)>,
+    /// The active protocol version of each epoch.
+    pub protocol_versions: BTreeMap<Epoch, ProtocolVersion>,
+    /// The epochs whose freeze was observed to select a new version.
+    pub selecting_epochs: BTreeSet<Epoch>,
 }
 
 impl Timeline {
@@ -93,6 +97,13 @@ impl Timeline {
 
     pub fn find_event_us(&self, epoch: Epoch, kind: EventKind) -> Option<u64> {
         self.events.get(&Event::new(epoch, kind)).copied()
+    }
+
+    /// Returns the first observed epoch with a newer protocol version than the first of all.
+    pub fn find_activation(&self) -> Option<(Epoch, ProtocolVersion)> {
+        let first_version = self.protocol_versions.values().next()?;
+        let mut versions = self.protocol_versions.iter().map(|(epoch, version)| (*epoch, *version));
+        versions.find(|(_, version)| version > first_version)
     }
 
     /// The first checkpoint whose key shows that `epoch` has ended.

@@ -18,6 +18,8 @@ pub enum Activity {
     NotVoting,
     /// It has restarted without a witness, and its operator has not run `handoff confirm-intact`.
     AwaitingConfirmation,
+    /// Its program lacks the chain's protocol version.
+    Outdated,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -5,7 +5,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use handoff_api::MissingValidator;
+use handoff_api::{MissingValidator, UpgradeProgress};
 use handoff_chain::ExecutedBlock;
 use handoff_engine::{RecoveryState, ReplicaStatus, Resolution};
 use handoff_network::Traffic;
@@ -18,6 +18,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::diagnosis::describe_needed_upgrade;
 use crate::handle::Node;
 use crate::participation::ValidatorCounts;
 use crate::process;
@@ -158,6 +159,7 @@ impl Metrics {
         }
         register_traffic(registry, node);
         register_diagnosis(registry, node);
+        register_protocol(registry, node, &status);
         register_resources(registry, node);
         crate::stores::register_metrics(registry, node);
         register_participation(registry, node, &status);
@@ -258,6 +260,28 @@ fn register_diagnosis(registry: &mut Registry, node: &Node) {
     registry.register("missing_validator_stake", help, build_stake_family(&diagnosis.missing_validators));
     let help = "The stake of each validator that a late handoff waits for";
     registry.register("late_validator_stake", help, build_stake_family(late.map_or(&[], |it| &it.missing_validators)));
+}
+
+#[rustfmt::skip]
+fn register_protocol(registry: &mut Registry, node: &Node, status: &ReplicaStatus) {
+    let upgrade = node.latest.diagnosis.borrow().upgrade.clone();
+    let protocol = node.describe_protocol(status, upgrade);
+    let gauges = [
+        ("protocol_version", "The protocol version of this node's epoch", protocol.active_version.0.into()),
+        ("newest_protocol_version", "The newest version that this program speaks", protocol.newest_version.0.into()),
+        ("is_outdated", "1 if the chain has activated a version that this program lacks", protocol.required_version.is_some().into()),
+        ("needs_upgrade", "1 if over a third of the stake has announced a version that this node or its signer lacks", describe_needed_upgrade(&protocol).is_some().into()),
+        ("upgraded_stake_ratio", "The part of the pending stake that supports the next version, which activates at 5/6", protocol.upgrade.as_ref().map_or(0.0, UpgradeProgress::get_upgraded_fraction)),
+    ];
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    let family = Family::<_, Gauge<f64, AtomicU64>>::default();
+    for validator in protocol.upgrade.into_iter().flat_map(|upgrade| upgrade.outdated_validators) {
+        let labels = [("account", validator.account.to_string()), ("address", validator.address)];
+        family.get_or_create(&labels).set(validator.stake.0 as f64);
+    }
+    registry.register("outdated_validator_stake", "The stake of each validator that lacks the next version", family);
 }
 
 fn register_resources(registry: &mut Registry, node: &Node) {

@@ -58,6 +58,18 @@ pub enum Threshold {
     FiveSixths,
 }
 
+impl Threshold {
+    /// `total_stake` must be positive.
+    pub fn compute_required_stake(self, total_stake: u128) -> u128 {
+        1 + match self {
+            Self::OneThird => total_stake / 3,
+            Self::OneHalf => total_stake / 2,
+            Self::TwoThirds => total_stake * 2 / 3,
+            Self::FiveSixths => (total_stake * 5 - 1) / 6,
+        }
+    }
+}
+
 /// The validators of one epoch, ordered by account, with distinct keys and positive stakes.
 #[derive(Clone)]
 pub struct ValidatorSet {
@@ -117,12 +129,7 @@ impl ValidatorSet {
 
     /// The smallest stake that exceeds `threshold`.
     pub fn get_required_stake(&self, threshold: Threshold) -> u128 {
-        1 + match threshold {
-            Threshold::OneThird => self.total_stake / 3,
-            Threshold::OneHalf => self.total_stake / 2,
-            Threshold::TwoThirds => self.total_stake * 2 / 3,
-            Threshold::FiveSixths => (self.total_stake * 5 - 1) / 6,
-        }
+        threshold.compute_required_stake(self.total_stake)
     }
 
     /// Sums the stake at `indices`, which must be distinct and in range.

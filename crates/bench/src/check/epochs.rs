@@ -32,6 +32,7 @@ pub(super) fn check_epochs(genesis: &Genesis, history: &History, findings: &mut 
         );
     }
     check_handoffs(genesis, history, findings);
+    check_versions(history, findings);
 
     let current = history.epoch_reads.iter().filter_map(|r| Some((r.node_index, r.answer?)));
     let past = history.past_epochs.iter().map(|past| (past.node_index, past.answer));
@@ -66,6 +67,33 @@ pub(super) fn check_epochs(genesis: &Genesis, history: &History, findings: &mut 
         let ReceiptAnswer { node_index, position, .. } = answer;
         let message = format_args!("node {node_index}, receipt of position {position}: {error}");
         findings.add_violation(Promise::P2, message);
+    }
+}
+
+/// A handoff raises the protocol version by at most one, and a node without it serves no such epoch.
+fn check_versions(history: &History, findings: &mut Findings) {
+    for [previous, record] in history.epochs.array_windows() {
+        let (epoch, version) = (record.answer.epoch, record.protocol_version);
+        let previous = previous.protocol_version;
+        require!(
+            findings,
+            P3,
+            version == previous || version == previous.next(),
+            "epoch {epoch} has protocol version {version} after {previous}"
+        );
+    }
+    let last_version = history.epochs.last().map(|record| record.protocol_version);
+    let reads =
+        history.epoch_reads.iter().filter_map(|read| Some((read.node_index, read.answer?.epoch)));
+    for (node_index, epoch) in
+        reads.filter(|(index, _)| history.outdated_node_indices.contains(index))
+    {
+        require!(
+            findings,
+            P5,
+            find_epoch(&history.epochs, epoch).map(|record| record.protocol_version) < last_version,
+            "node {node_index} served epoch {epoch} without its protocol version"
+        );
     }
 }
 

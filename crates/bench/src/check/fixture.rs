@@ -143,6 +143,7 @@ impl Fixture {
         self.history.past_epochs.push(PastEpochAnswer { node_index: 1, answer });
         self.history.epochs.push(EpochRecord {
             answer,
+            protocol_version: handoff_types::ProtocolVersion::V5,
             validators: session.recipients.get_members().to_vec(),
             start_position: Position(log_size),
             start_timestamp_ms: epoch.0 * 2 * EPOCH_DURATION_MS,

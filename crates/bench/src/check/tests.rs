@@ -241,3 +241,16 @@ fn owner_change_without_an_offer_or_a_later_vote_of_the_old_key_violates_p4() {
     assert_violation(P4, "position 10 cannot apply", |fixture| change_owner(fixture, 9, 8));
     assert_violation(P4, "position 11 cannot apply", |fixture| change_owner(fixture, 8, 0));
 }
+
+#[test]
+fn skipped_version_violates_p3_and_an_outdated_node_that_serves_violates_p5() {
+    for number in [4, 7] {
+        assert_violation(P3, "has protocol version", |fixture| {
+            fixture.history.epochs[2].protocol_version = ProtocolVersion(number)
+        });
+    }
+    assert_violation(P5, "served epoch 2 without", |fixture| {
+        fixture.history.epochs[2].protocol_version = ProtocolVersion(6);
+        fixture.history.outdated_node_indices = vec![0, 1];
+    });
+}

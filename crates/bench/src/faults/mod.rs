@@ -5,8 +5,10 @@
 
 mod actions;
 mod selection;
+mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,6 +45,11 @@ pub struct FaultReport {
     pub stake_fraction: f64,
     /// Of the next epoch, with the stake changes so far. From 1/3 on, the gate waits for these nodes.
     pub incoming_stake_fraction: f64,
+    /// In an upgrade, the stake that kept the old program, and the stake that returned to it once.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub never_stake_fraction: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rollback_stake_fraction: Option<f64>,
     pub start_time_ms: Option<f64>,
     /// How long after its scheduled time it started.
     pub delay_ms: f64,
@@ -97,6 +104,8 @@ struct State {
     reports: Vec<FaultReport>,
     /// The indices of the nodes that a fault has killed or paused.
     stopped: BTreeSet<usize>,
+    /// The indices of the nodes that never upgrade. They cannot retire, so churn keeps them.
+    held_back: BTreeSet<usize>,
     injections: BTreeMap<usize, Injections>,
     last_end_us: u64,
     /// The reads of faulted nodes, and the faults that last to the end of the run.
@@ -112,17 +121,25 @@ pub struct Faults {
     scenario: Scenario,
     cluster: Arc<LocalCluster>,
     probes: Arc<Probes>,
+    upgrade_program: Option<PathBuf>,
     state: Mutex<State>,
 }
 
 impl Faults {
-    pub fn new(scenario: &Scenario, cluster: Arc<LocalCluster>, probes: Arc<Probes>) -> Self {
+    pub fn new(
+        scenario: &Scenario,
+        cluster: Arc<LocalCluster>,
+        probes: Arc<Probes>,
+        upgrade_program: Option<PathBuf>,
+    ) -> Self {
         let create_report = |(fault, number): (&Fault, usize)| FaultReport {
             number,
             action: fault.action,
             nodes: Vec::new(),
             stake_fraction: 0.0,
             incoming_stake_fraction: 0.0,
+            never_stake_fraction: None,
+            rollback_stake_fraction: None,
             start_time_ms: None,
             delay_ms: 0.0,
             end_time_ms: None,
@@ -136,15 +153,18 @@ impl Faults {
         };
         let reports = scenario.faults.iter().zip(1..).map(create_report).collect();
         let state = Mutex::new(State { reports, ..State::default() });
-        Self { scenario: scenario.clone(), cluster, probes, state }
+        Self { scenario: scenario.clone(), cluster, probes, upgrade_program, state }
     }
 
     pub fn get_last_end_us(&self) -> u64 {
         self.state.lock().last_end_us
     }
 
-    /// Whether an active fault may keep the node from serving.
+    /// Whether an active fault or an outdated program may keep the node from serving.
     pub fn is_unavailable(&self, local: &LocalNode) -> bool {
+        if self.is_outdated(local) {
+            return true;
+        }
         let (state, index) = (self.state.lock(), local.node.index);
         let mut effects = state.injections.get(&index).into_iter().flat_map(BTreeMap::values);
         state.stopped.contains(&index) || effects.any(Effect::may_prevent_serving)
@@ -165,9 +185,12 @@ impl Faults {
     /// Returns once every fault has started, and those that end within the run have ended.
     pub async fn run_schedule(self: &Arc<Self>) -> Result<()> {
         let mut tasks = JoinSet::new();
-        for (fault, number) in self.scenario.faults.iter().cloned().zip(1..) {
+        for (mut fault, number) in self.scenario.faults.iter().cloned().zip(1..) {
             let faults = self.clone();
             tasks.spawn(async move {
+                if fault.in_activation {
+                    fault.epoch = faults.wait_for_selection(fault.epoch).await;
+                }
                 faults.run_fault(&fault, number).await.with_context(|| format!("fault {number}"))
             });
         }
@@ -275,6 +298,9 @@ impl Faults {
             _ => None,
         };
         let due_us = network.wait_for_trigger(fault.get_start_event(), fault.offset_ms).await;
+        if fault.action == FaultAction::Upgrade {
+            return self.run_upgrade(fault, number, due_us).await;
+        }
         let leader = match fault.in_overlap {
             true => Some(self.pause_leader_in_overlap(number).await?),
             false => network.get_leader(),
@@ -428,7 +454,8 @@ impl Faults {
             FaultAction::Pause => actions::resume_node(local)?,
             _ => _ = local.start_process().await?,
         }
-        local.node.membership.lock().is_pinned = false;
+        let is_held_back = self.state.lock().held_back.contains(&local.node.index);
+        local.node.membership.lock().is_pinned = is_held_back;
         self.state.lock().stopped.remove(&local.node.index);
         Ok(())
     }

@@ -3,13 +3,16 @@
 //! The inputs are the connections, the [`Activity`] that each peer reports, the evidence of votes
 //! and local state. The diagnosis also works on a stopped chain. Nothing in consensus depends on it.
 
+mod upgrade;
 mod warnings;
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::time::Duration;
 
-use handoff_api::{AbsenceReason, DiskUsage, HandoffGate, LateHandoff, MissingValidator};
+use handoff_api::{
+    AbsenceReason, DiskUsage, HandoffGate, LateHandoff, MissingValidator, UpgradeProgress,
+};
 use handoff_engine::{RecoveryState, ReplicaStatus};
 use handoff_network::{Activity, Presence};
 use handoff_remote_signer::RemoteSigner;
@@ -19,6 +22,8 @@ use handoff_types::{
 
 use crate::handle::Node;
 use crate::resources::Usage;
+use upgrade::UpgradeMonitor;
+pub(crate) use upgrade::describe_needed_upgrade;
 use warnings::{
     WarningKind, describe_unreachable_address, list_history_warnings, list_signing_warnings,
     list_warnings,
@@ -48,6 +53,7 @@ pub(crate) struct Diagnosis {
     pub late_handoff: Option<LateHandoff>,
     pub disk: Option<DiskUsage>,
     pub is_address_unreachable: bool,
+    pub upgrade: Option<UpgradeProgress>,
 }
 
 /// Whether a peer advertises blocks that do not arrive by themselves.
@@ -57,6 +63,7 @@ pub(crate) fn is_catching_up(replica: &ReplicaStatus) -> bool {
 
 fn get_own_activity(node: &Node, replica: &ReplicaStatus, lacks_votes: bool) -> Activity {
     match replica.recovery {
+        _ if replica.version_error.is_some() => Activity::Outdated,
         _ if node.latest.findings.borrow().stalled_component.is_some() => Activity::Stalled,
         RecoveryState::Recovered if lacks_votes => Activity::NotVoting,
         _ if replica.is_current => Activity::Committing,
@@ -66,6 +73,11 @@ fn get_own_activity(node: &Node, replica: &ReplicaStatus, lacks_votes: bool) -> 
         RecoveryState::AwaitingNonce => Activity::AwaitingNonce,
         RecoveryState::Recovered => Activity::Waiting,
     }
+}
+
+/// Whether the node's sets and handoff may have ended long ago.
+fn has_old_state(activity: Activity) -> bool {
+    matches!(activity, Activity::CatchingUp | Activity::Outdated)
 }
 
 fn find_absence_reason(presence: Presence) -> Option<AbsenceReason> {
@@ -78,6 +90,7 @@ fn find_absence_reason(presence: Presence) -> Option<AbsenceReason> {
             Activity::AwaitingConfirmation => Some(AbsenceReason::AwaitingConfirmation),
             Activity::AwaitingNonce => Some(AbsenceReason::AwaitingNonce),
             Activity::CatchingUp => Some(AbsenceReason::CatchingUp),
+            Activity::Outdated => Some(AbsenceReason::Outdated),
             Activity::Stalled => Some(AbsenceReason::Stalled),
             Activity::NotVoting => Some(AbsenceReason::NotVoting),
         },
@@ -169,8 +182,10 @@ impl Observation<'_> {
             committing_members.map(|member| u128::from(member.stake.0)).sum();
         let idle_duration =
             now.monotonic.saturating_sub(replica.last_commit_at.unwrap_or(self.loaded_at));
-        if matches!(self.own_activity, Activity::Committing | Activity::CatchingUp)
-            || idle_duration < MIN_STOP_DURATION
+        if matches!(
+            self.own_activity,
+            Activity::Committing | Activity::CatchingUp | Activity::Outdated
+        ) || idle_duration < MIN_STOP_DURATION
             || committing_stake >= set.get_required_stake(Threshold::OneThird)
         {
             return None;
@@ -186,7 +201,7 @@ impl Observation<'_> {
         let state = &replica.view;
         let now_ms = now.wall_ms.max(replica.head.timestamp_ms);
         let delay_ms = now_ms.saturating_sub(state.summary.freeze_timestamp_ms?);
-        if delay_ms < LATE_HANDOFF_DELAY_MS || self.own_activity == Activity::CatchingUp {
+        if delay_ms < LATE_HANDOFF_DELAY_MS || has_old_state(self.own_activity) {
             return None;
         }
         let dkg = node.latest.dkg_status.borrow().clone();
@@ -222,6 +237,7 @@ pub(crate) struct DiagnosisMonitor {
     missing_since: HashMap<PublicKey, Duration>,
     /// The monotonic time from which this node has been a current validator.
     voter_since: Option<Duration>,
+    upgrades: UpgradeMonitor,
     logged_kinds: Vec<WarningKind>,
     logged_at: Duration,
     next_update_at: Duration,
@@ -257,7 +273,9 @@ impl DiagnosisMonitor {
         let own_activity = get_own_activity(node, replica, lacks_votes);
         node.network.set_activity(own_activity);
         let is_quiet = own_activity == Activity::Committing
-            && self.logged_kinds.iter().all(|kind| *kind == WarningKind::ScarceResource)
+            && self.logged_kinds.iter().all(|kind| {
+                matches!(kind, WarningKind::ScarceResource | WarningKind::NeededUpgrade)
+            })
             && node.latest.diagnosis.borrow().epoch == replica.view.get_epoch();
         if is_quiet && now.monotonic < self.next_update_at {
             return;
@@ -291,8 +309,7 @@ impl DiagnosisMonitor {
             }
             None => own_identity.filter(|_| own_identities.contains(identity)),
         };
-        let expects_votes =
-            own_activity != Activity::CatchingUp && running_duration >= MIN_STOP_DURATION;
+        let expects_votes = !has_old_state(own_activity) && running_duration >= MIN_STOP_DURATION;
         for member in set.get_members().iter().filter(|_| expects_votes) {
             let identity = member.keys.identity_key;
             match presences[&identity] {
@@ -320,7 +337,7 @@ impl DiagnosisMonitor {
             Observation { node, replica, now, loaded_at, own_activity, presences, missing_since };
         let missing_validators = observation.list_missing_validators(set, |_| None);
         let address_warning = describe_unreachable_address(node, replica, &own_identities)
-            .filter(|_| own_activity != Activity::CatchingUp);
+            .filter(|_| !has_old_state(own_activity));
         let mut diagnosis = Diagnosis {
             is_address_unreachable: address_warning.is_some(),
             epoch: state.get_epoch(),
@@ -332,10 +349,11 @@ impl DiagnosisMonitor {
             unconfirmed_validators,
             total_stake: Amount(set.get_total_stake()),
             late_handoff: observation.find_late_handoff(),
+            upgrade: self.upgrades.update_progress(node, replica),
             disk: node.latest.findings.borrow().disk_usage,
         };
         // A node that has just started is still connecting, and one that lags has an old set.
-        let is_informed = own_activity != Activity::CatchingUp
+        let is_informed = !has_old_state(own_activity)
             && running_duration >= MIN_STOP_DURATION
             && node.network.find_duplicate_process().is_none_or(|other| !other.has_priority);
         node.network.set_missing_validators((is_informed && own_identity.is_some()).then(|| {
@@ -347,6 +365,12 @@ impl DiagnosisMonitor {
         warnings.extend(list_history_warnings(&node.latest.sync_status.borrow()));
         warnings.extend(list_signing_warnings(node, own_activity));
         warnings.extend(address_warning.map(|message| (WarningKind::UnreachableAddress, message)));
+        let protocol = node.describe_protocol(replica, diagnosis.upgrade.clone());
+        let upgrade_warning = (replica
+            .version_error
+            .map(|error| (WarningKind::OutdatedProgram, error.to_string())))
+        .or_else(|| Some((WarningKind::NeededUpgrade, describe_needed_upgrade(&protocol)?)));
+        warnings.extend(upgrade_warning);
         let resources = node.latest.resources.borrow().clone();
         let shortages = resources.iter().filter_map(Usage::describe_shortage);
         warnings.extend(shortages.map(|message| (WarningKind::ScarceResource, message)));

@@ -32,6 +32,8 @@ pub(super) enum WarningKind {
     DuplicateProcess,
     UnreachableAddress,
     ScarceResource,
+    NeededUpgrade,
+    OutdatedProgram,
 }
 
 fn format_duration(duration_ms: u64) -> String {

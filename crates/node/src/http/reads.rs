@@ -63,6 +63,9 @@ impl SharedBarrier {
 impl Api {
     /// Returns the likeliest reason why this node is not committing.
     pub(super) fn explain_staleness(&self, status: &ReplicaStatus) -> String {
+        if let Some(error) = status.version_error {
+            return error.to_string();
+        }
         if let Some(error) = self.node.latest.sync_status.borrow().error.clone() {
             return error;
         }

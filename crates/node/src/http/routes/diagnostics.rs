@@ -113,6 +113,7 @@ impl Api {
         Ok(Status {
             scope: "local".into(),
             software_version: env!("CARGO_PKG_VERSION").into(),
+            protocol: Some(self.node.describe_protocol(&replica, diagnosis.upgrade)),
             chain_name: spec.chain_name.clone(),
             chain_id: self.node.chain_id,
             genesis_hash: Some(self.node.genesis_hash),

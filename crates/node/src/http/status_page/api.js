@@ -20,7 +20,11 @@
  *   attested_stake_required: string, endorsed_weight: number, endorsed_weight_required: number,
  *   ready_stake: string, ready_stake_required: string, phase: string}} DkgStatus
  * @typedef {{delay_ms: number, total_stake: string, missing_validators: MissingValidator[]}} LateHandoff
- * @typedef {{chain_name: string, genesis_hash: string, software_version: string, is_ready: boolean,
+ * @typedef {{version: number, release: string, stage: string, upgraded_stake: string,
+ *   required_stake: string, total_stake: string, outdated_validators: Member[]}} UpgradeProgress
+ * @typedef {{active_version: number, upgrade: UpgradeProgress | null}} ProtocolStatus
+ * @typedef {{protocol: ProtocolStatus, is_standby: boolean,
+ *   chain_name: string, genesis_hash: string, software_version: string, is_ready: boolean,
  *   not_ready_reason: string | null, clock_fault: string | null, local_epoch: number, phase: string,
  *   height: number, log_size: number, timestamp_ms: number, epoch_start_timestamp_ms: number,
  *   freeze_timestamp_ms: number | null, transcript_timestamp_ms: number | null,

@@ -1,4 +1,4 @@
-// The state of the chain and of this node, the missing validators and the gate of the handoff.
+// The state of the chain and of this node, the missing validators, an upgrade and the gate of the handoff.
 
 /** @import {MissingValidator, Reading, Status, View} from "./api.js" */
 import {
@@ -18,6 +18,11 @@ import {
 /** @type {Record<string, string>} */
 const PHASE_NAMES = { active: "Active", frozen: "Frozen", key_committed: "Key committed" };
 /** @type {Record<string, string>} */
+const STAGE_OUTLOOKS = {
+  selected: "the running handoff has selected the version",
+  confirmed: "the next epoch has the version",
+};
+/** @type {Record<string, string>} */
 export const REASON_NAMES = {
   unreachable: "Unreachable",
   silent: "Connected but silent",
@@ -27,6 +32,7 @@ export const REASON_NAMES = {
   catching_up: "Catching up",
   stalled: "Disk or replica stalled",
   not_voting: "Not voting",
+  outdated: "Has not upgraded",
   step_pending: "Has not done this step",
 };
 
@@ -68,9 +74,11 @@ export function renderSummary({ status, nowMs, isLive, isReachable }) {
   renderChildren("chain-name", status.chain_name);
   renderChildren(
     "role",
-    ...(validator ? ["Validator", createCopyButton(validator)] : ["Observer"]),
+    ...(validator
+      ? ["Validator", createCopyButton(validator)]
+      : [status.is_standby ? "Standby" : "Observer"]),
   );
-  const version = `Version ${status.software_version}. Genesis `;
+  const version = `Version ${status.software_version}. Protocol version ${status.protocol.active_version}. Genesis `;
   renderChildren("version", version, createCopyButton(status.genesis_hash));
   const oldestPosition = formatInteger(status.oldest_position);
   renderChildren(
@@ -120,6 +128,34 @@ export function renderMissingValidators({ status }) {
     ...createMissingSections("Missing validators", status.missing_validators, status.total_stake),
     ...(late ? createMissingSections(lateTitle, late.missing_validators, late.total_stake) : []),
   );
+}
+
+/** @param {View} view */
+export function renderUpgrade({ status }) {
+  const { upgrade } = status.protocol;
+  if (!upgrade) return renderChildren("upgrade");
+  const { upgraded_stake: upgraded, required_stake: required, total_stake: total } = upgrade;
+  const lacking = BigInt(required) - BigInt(upgraded);
+  const share = `${formatShare(upgraded, total)} of the stake has upgraded`;
+  const outlook =
+    lacking > 0n
+      ? `${formatShare(String(lacking), total)} more is needed for 5/6`
+      : "the next freeze selects the version";
+  const rows = upgrade.outdated_validators.map(({ account, stake, address }) => [
+    createCopyButton(account),
+    `${formatInteger(stake)} (${formatShare(stake, total)})`,
+    createCopyButton(address, "address"),
+  ]);
+  const title = `Upgrade to protocol version ${upgrade.version} (release ${upgrade.release})`;
+  const section = createElement(
+    "section",
+    "",
+    createElement("h2", "", title),
+    createElement("p", "", `${share}, and ${STAGE_OUTLOOKS[upgrade.stage] ?? outlook}.`),
+    createBar([["active", Math.min(Number(upgraded) / Number(required), 1)]]),
+    ...(rows.length > 0 ? [createTable(["Not upgraded", "Stake", "Address"], rows)] : []),
+  );
+  renderChildren("upgrade", section);
 }
 
 /** @param {View} view */

@@ -6,7 +6,13 @@ import { fetchReading } from "./api.js";
 import { getElement } from "./elements.js";
 import { renderChanges, renderSelectedEpoch, renderTimeline } from "./epochs.js";
 import { renderLatency } from "./latency.js";
-import { renderGate, renderMissingValidators, renderSummary, renderWarnings } from "./overview.js";
+import {
+  renderGate,
+  renderMissingValidators,
+  renderSummary,
+  renderUpgrade,
+  renderWarnings,
+} from "./overview.js";
 import { renderParticipation } from "./participation.js";
 
 const EPOCH_COUNT = 6;
@@ -63,6 +69,7 @@ function renderPage() {
   };
   renderSummary(view);
   renderMissingValidators(view);
+  renderUpgrade(view);
   renderTimeline(view);
   renderGate(view);
   renderLatency(view);
