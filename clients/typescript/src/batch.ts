@@ -9,7 +9,7 @@ import type { SendWindow } from "./window.js";
 
 const MAX_BATCH_SIZE = 1000;
 const MAX_BODY_BYTES = 1 << 20;
-/** This bound covers the keys and the punctuation of a transfer, and a fully escaped reference. */
+/** This bound covers the encoding of a transfer with any valid reference. */
 const MAX_TRANSFER_BYTES = 1000;
 /** This concurrency sustains 10,000 transactions a second at a commit latency of up to 800 ms. */
 const MAX_CONCURRENT_BATCHES = 8;
@@ -65,7 +65,7 @@ class Slot {
 function* splitBatches(slots: readonly Slot[]): Generator<Slot[]> {
   let [batch, byteCount]: [Slot[], number] = [[], 0];
   for (const slot of slots) {
-    // The other actions have only ASCII text.
+    // The JSON of any other action is longer than its encoding.
     const isTransfer = slot.transaction.body.action.type === "transfer";
     const slotBytes = isTransfer ? MAX_TRANSFER_BYTES : JSON.stringify(slot.transaction).length + 1;
     const isFull =

@@ -5,6 +5,7 @@ import { base64 } from "@scure/base";
 import { parseAccount } from "./account.js";
 import type { BalanceProof } from "./balance.js";
 import { type BatchResult, submitBatches } from "./batch.js";
+import { BINARY_CONTENT_TYPE, decodeResults, encodeBatch, encodeBatchItem } from "./binary.js";
 import { ChainCheck } from "./chain-check.js";
 import { type Hex, bytesToHex, decodeHex, parseExactJson } from "./encoding.js";
 import { ApiError, UnknownOutcomeError, hasApiErrorCode } from "./errors.js";
@@ -112,6 +113,18 @@ export class NodeClient {
 
   /** Requests any route. A `body` makes the request a POST. The result's type is not checked. */
   async requestJson<T>(path: string, body?: unknown, waitMs = 0, generation = 0): Promise<T> {
+    const json = body === undefined ? undefined : JSON.stringify(body);
+    return (await this.#sendRequest(path, json, waitMs, generation)) as T;
+  }
+
+  /** A `body` of bytes is a binary batch, and the result is then a list. Any other is JSON. */
+  async #sendRequest(
+    path: string,
+    body?: string | Uint8Array,
+    waitMs = 0,
+    generation = 0,
+  ): Promise<unknown> {
+    const isBinary = body instanceof Uint8Array;
     const url = this.url + path;
     // Without the header the generation is 0, and a browser sends no preflight request.
     const headers = {
@@ -123,9 +136,9 @@ export class NodeClient {
       headers: {
         ...headers,
         ...this.chainCheck?.getSubmissionHeaders(),
-        "content-type": "application/json",
+        "content-type": isBinary ? BINARY_CONTENT_TYPE : "application/json",
       },
-      body: JSON.stringify(body),
+      body: body as BodyInit,
     };
     let status: number | undefined;
     try {
@@ -141,11 +154,14 @@ export class NodeClient {
         const message = `${url}: status ${response.status}; check the credentials in the node URL`;
         throw new ApiError("access_denied", message, false);
       }
-      const text = await new Response(limitBody(response, MAX_RESPONSE_BYTES, signal)).text();
+      const bytes = await new Response(
+        limitBody(response, MAX_RESPONSE_BYTES, signal),
+      ).arrayBuffer();
       status = response.status;
       this.chainCheck?.checkResponse(this.url, response);
-      const value = parseExactJson(text);
-      if (response.ok) return value as T;
+      if (response.ok && isBinary) return decodeResults(new Uint8Array(bytes));
+      const value = parseExactJson(new TextDecoder().decode(bytes));
+      if (response.ok) return value;
       const { code } = value as ErrorBody;
       if (code === undefined) throw new Error(`status ${response.status} without an error code`);
       throw createApiError(url, code, value as ErrorBody);
@@ -163,15 +179,27 @@ export class NodeClient {
   async submitBatch(transactions: readonly Transaction[]): Promise<(Commit | ApiError)[]> {
     const path = "/v1/transactions/batch";
     type Item = (Commit & { error?: undefined }) | { error: ErrorBody & { code: string } };
-    const { results } = await this.requestJson<{ results?: Item[] }>(path, { transactions });
     const url = this.url + path;
-    if (results?.length !== transactions.length) {
-      const counts = `${results?.length ?? 0} results, expected ${transactions.length}`;
+    const encodings = transactions.map((transaction) => {
+      try {
+        return encodeBatchItem(transaction);
+      } catch (error) {
+        return createApiError(url, "invalid_request", { message: (error as Error).message });
+      }
+    });
+    const items = encodings.filter((encoding) => encoding instanceof Uint8Array);
+    const results = (await this.#sendRequest(path, encodeBatch(items))) as Item[];
+    if (results.length !== items.length) {
+      const counts = `${results.length} results, expected ${items.length}`;
       throw new ApiError("unreachable", `${url}: the response has ${counts}`, true, 200);
     }
-    return results.map((item) =>
+    const responses = results.map((item) =>
       item.error ? createApiError(url, item.error.code, item.error) : item,
     );
+    for (const [index, encoding] of encodings.entries()) {
+      if (encoding instanceof ApiError) responses.splice(index, 0, encoding);
+    }
+    return responses;
   }
 
   /** Yields the node's heartbeats for `durationMs`, and none if it refuses the request. */

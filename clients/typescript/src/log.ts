@@ -74,7 +74,7 @@ export function getNextCursor({ next_position, generation }: LogPage): Cursor {
   return { position: next_position, generation };
 }
 
-function readOutcome(reader: Reader): Outcome {
+export function readOutcome(reader: Reader): Outcome {
   switch (reader.readVariant(OUTCOME_TYPES)) {
     case "transferred":
       return { outcome: "success" };

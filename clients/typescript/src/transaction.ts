@@ -133,7 +133,8 @@ function encodeActionFields(action: Action): Uint8Array[] {
       return [
         decodeHex("recipient", action.recipient, 32),
         encodeInteger("amount", action.amount, 16),
-        encodeString(action.reference),
+        // The API's JSON may omit an empty reference.
+        encodeString((action as { reference?: string }).reference ?? ""),
       ];
     case "join":
       return [

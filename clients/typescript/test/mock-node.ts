@@ -3,7 +3,7 @@
 import { once } from "node:events";
 import { type IncomingHttpHeaders, type ServerResponse, createServer } from "node:http";
 import type { AddressInfo } from "node:net";
-import { text } from "node:stream/consumers";
+import { buffer } from "node:stream/consumers";
 import type { TestContext } from "node:test";
 
 import { Client, type ClientOptions } from "../src/index.js";
@@ -39,7 +39,12 @@ function streamHeartbeats(response: ServerResponse, shouldSend: () => boolean): 
 /** Without `shouldSendHeartbeat`, the server lacks heartbeats, like a proxy that hides them. */
 export async function startServer(
   context: TestContext,
-  createReply: (url: URL, body: string, headers: IncomingHttpHeaders) => Reply | Promise<Reply>,
+  createReply: (
+    url: URL,
+    body: string,
+    headers: IncomingHttpHeaders,
+    bytes: Buffer,
+  ) => Reply | Promise<Reply>,
   shouldSendHeartbeat?: () => boolean,
 ): Promise<string> {
   const server = createServer((request, response) => {
@@ -48,16 +53,19 @@ export async function startServer(
       else response.writeHead(404).end();
       return;
     }
-    void text(request).then(async (body) => {
+    void buffer(request).then(async (bytes) => {
       const reply = await createReply(
         new URL(request.url ?? "", "http://127.0.0.1"),
-        body,
+        bytes.toString(),
         request.headers,
+        bytes,
       );
       if (reply === "disconnect") response.destroy();
       else if (reply === "incomplete_body") response.write("{");
       else if (reply !== "no_response")
-        response.writeHead(reply[0], reply[2] ?? CHAIN_HEADERS).end(JSON.stringify(reply[1]));
+        response
+          .writeHead(reply[0], reply[2] ?? CHAIN_HEADERS)
+          .end(reply[1] instanceof Uint8Array ? reply[1] : JSON.stringify(reply[1]));
     });
   });
   await once(server.listen(0, "127.0.0.1"), "listening");

@@ -11,6 +11,8 @@ import {
   signTransfer,
   signTransferAsync,
 } from "../src/index.js";
+import { Reader, concatBytes, encodeInteger, encodeString } from "../src/encoding.js";
+import { readTransaction } from "../src/transaction.js";
 import { getItem, transactionVectors } from "./fixtures.js";
 import { GENESIS_HASH, createClient, startServer } from "./mock-node.js";
 
@@ -32,6 +34,28 @@ function summarizeResults(results: BatchResult[]): (number | string)[] {
   });
 }
 
+function decodeBatch(bytes: Uint8Array): Transaction[] {
+  return Reader.decodeBytes("the batch", bytes, (reader) =>
+    Array.from({ length: reader.readNumber(4) }, () =>
+      Reader.decodeBytes("a transaction", reader.readBytes(reader.readNumber(4)), readTransaction),
+    ),
+  );
+}
+
+/** A commit has an id of zeros, epoch 0 and the outcome of a transfer. */
+function encodeResults(items: { position?: number }[]): Uint8Array {
+  const encodings = items.map((item) =>
+    item.position === undefined
+      ? concatBytes(Uint8Array.of(1), encodeString(JSON.stringify(item)))
+      : concatBytes(
+          new Uint8Array(33),
+          encodeInteger("position", item.position, 8),
+          new Uint8Array(9),
+        ),
+  );
+  return concatBytes(encodeInteger("count", items.length, 4), ...encodings);
+}
+
 /** `decide` returns an error code, or nothing for a commit whose position is the nonce. */
 function startNode(
   context: TestContext,
@@ -44,14 +68,14 @@ function startNode(
     const retryable = ["overloaded", "stale"].includes(code);
     return { error: { code, message: code, retryable, retry_after_ms: retryAfterMs } };
   };
-  return startServer(context, async ({ pathname }, text) => {
+  return startServer(context, async ({ pathname }, text, _, bytes) => {
     if (pathname === "/v1/transactions") {
       const item = await buildItem(JSON.parse(text) as Transaction);
       return item.error ? [429, item.error] : [200, item];
     }
-    const { transactions } = JSON.parse(text) as { transactions: Transaction[] };
-    if (transactions.length > 1000 || text.length > 1 << 20) return [413, { code: "too_large" }];
-    return [200, { results: await Promise.all(transactions.map(buildItem)) }];
+    const transactions = decodeBatch(bytes);
+    if (transactions.length > 1000 || bytes.length > 1 << 20) return [413, { code: "too_large" }];
+    return [200, encodeResults(await Promise.all(transactions.map(buildItem)))];
   });
 }
 
@@ -90,8 +114,22 @@ test("each transaction of a batch fails as a single submission would", async (co
   ]);
 });
 
+test("a transaction that cannot be encoded does not affect the others", async (context) => {
+  const client = createClient([await startNode(context, () => undefined)]);
+  const transactions = buildTransactions(4).map((transaction, index) =>
+    index % 2 === 0 ? { ...transaction, signature: "0x" } : transaction,
+  );
+  const expectedError = "UnknownOutcomeError invalid_request";
+  assert.deepEqual(summarizeResults(await client.submitBatch(transactions)), [
+    expectedError,
+    1,
+    expectedError,
+    3,
+  ]);
+});
+
 test("a response with too few results resolves no transaction", async (context) => {
-  const url = await startServer(context, () => [200, { results: [{ position: 0 }] }]);
+  const url = await startServer(context, () => [200, encodeResults([{ position: 0 }])]);
   const results = await createClient([url], { retryTimeoutMs: 0 }).submitBatch(
     buildTransactions(2),
   );
