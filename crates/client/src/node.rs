@@ -183,7 +183,10 @@ impl NodeClient {
 
     /// Returns the status and the body of a successful response.
     async fn send_request(&self, path: &str, body: Option<Bytes>) -> Result<(u16, Bytes)> {
-        let response = self.fetch_response(path, body).await?;
+        self.check_response(path, self.fetch_response(path, body).await?)
+    }
+
+    fn check_response(&self, path: &str, response: Response<Bytes>) -> Result<(u16, Bytes)> {
         if let Some(chain_check) = &self.chain_check {
             chain_check.check_response(self.get_url(), &response)?;
         }
@@ -333,7 +336,16 @@ impl NodeClient {
         let timeout = self.timeout.saturating_add(wait);
         let client = Self { generation, timeout, is_binary: true, ..self.clone() };
         let path = format!("/v1/log?from={position}&limit={limit}&wait_ms={}", wait.as_millis());
-        let (status, body) = client.send_request(&path, None).await?;
+        let response = client.fetch_response(&path, None).await?;
+        let is_binary =
+            response.headers().get(CONTENT_TYPE).is_some_and(|value| value == BINARY_CONTENT_TYPE);
+        let (status, body) = client.check_response(&path, response)?;
+        // A server may ignore `accept`, as releases up to 0.5.0 do.
+        if !is_binary {
+            let LogPage { entries, next_position, generation } = self.parse_json(status, &body)?;
+            let entries = entries.into_iter().map(Into::into).collect();
+            return Ok(BinaryLogPage { entries, next_position, generation });
+        }
         decode(&body).map_err(|error| self.describe_invalid_response(status, error))
     }
 
