@@ -144,6 +144,8 @@ impl Segment {
 
 impl Extend<(Class, Item)> for Segment {
     fn extend<I: IntoIterator<Item = (Class, Item)>>(&mut self, items: I) {
+        let items = items.into_iter();
+        self.transactions.reserve(items.size_hint().0);
         for (class, item) in items {
             let list =
                 if class == Class::Urgent { &mut self.urgent } else { &mut self.transactions };

@@ -4,7 +4,7 @@
 //! then proposed. It is unsent again if that block does not execute it. Items stay here across
 //! leaders and epochs, and after this node has left the validator set.
 
-use std::collections::VecDeque;
+use std::collections::{VecDeque, hash_map};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -27,6 +27,9 @@ const MAX_ORPHAN_COUNT: u8 = 2;
 /// The number of predicted rejections that are evaluated again in each turn of their subqueue.
 const RECHECKS_PER_TURN: usize = 64;
 
+/// The credit may cover only a few of the unsent items, so no more than this are expected.
+const MAX_RESERVED_ITEM_COUNT: usize = 2048;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Unsent,
@@ -41,6 +44,8 @@ struct Entry {
     /// Whether a client of this node submitted it.
     is_submitted: bool,
     orphan_count: u8,
+    /// The [`Stream::state_number`] at which it was admitted. It needs no further check in that state.
+    valid_state_number: Option<u32>,
     /// Its part of its sender's entry in [`Stream::reserved_amounts`].
     reserved_amount: u128,
 }
@@ -180,7 +185,10 @@ pub(crate) struct Stream {
     /// Each sender's submitted stake changes that have never been sent, oldest first. Only the oldest
     /// is in a subqueue, so they keep their order, and the senders take turns. No list is empty.
     unsent_changes: HashMap<AccountId, VecDeque<(ItemId, Subqueue)>>,
-    proposed_ids: Vec<ItemId>,
+    /// The ids that have reached [`Stage::Proposed`], oldest first. Some have left the stream since.
+    proposed_ids: VecDeque<ItemId>,
+    /// The number of committed states so far, which wraps.
+    state_number: u32,
     /// The number of submitted transactions, for each sender and in all.
     sender_counts: HashMap<SenderKey, usize>,
     pub submitted_count: usize,
@@ -199,7 +207,8 @@ impl Stream {
             entries: HashMap::default(),
             queues: Default::default(),
             unsent_changes: HashMap::default(),
-            proposed_ids: Vec::new(),
+            proposed_ids: VecDeque::new(),
+            state_number: 0,
             sender_counts: HashMap::default(),
             submitted_count: 0,
             stake_change_count: 0,
@@ -226,7 +235,8 @@ impl Stream {
 
     /// A sender is light if, with `item`, it has at most half as many transactions as the average.
     fn is_sender_light(&self, item: &Item) -> bool {
-        self.count_for_sender(item) < self.get_max_light_count()
+        let max_count = self.get_max_light_count();
+        max_count > 0 && self.count_for_sender(item) < max_count
     }
 
     fn get_max_light_count(&self) -> usize {
@@ -311,7 +321,10 @@ impl Stream {
             }
         }
         self.add_item(item, true, conditions.now);
-        self.entries.get_mut(&id).expect("the item was added").reserved_amount += reserved_amount;
+        if reserved_amount > 0 {
+            self.entries.get_mut(&id).expect("the item was added").reserved_amount +=
+                reserved_amount;
+        }
         Ok(())
     }
 
@@ -374,6 +387,7 @@ impl Stream {
                 stage: Stage::Unsent,
                 is_submitted: false,
                 orphan_count: 0,
+                valid_state_number: is_submitted.then_some(self.state_number),
                 reserved_amount: 0,
             })
         });
@@ -415,19 +429,21 @@ impl Stream {
         if let Some(key) = get_sender_key(&entry.item).filter(|_| entry.is_submitted) {
             self.submitted_count -= 1;
             self.stake_change_count -= usize::from(key.1);
-            if let Some(total) = self.reserved_amounts.remove(&key.0)
+            if entry.reserved_amount > 0
+                && let Some(total) = self.reserved_amounts.remove(&key.0)
                 && total > entry.reserved_amount
             {
                 self.reserved_amounts.insert(key.0, total - entry.reserved_amount);
             }
-            if let Some(count @ 2..) = self.sender_counts.remove(&key) {
-                self.sender_counts.insert(key, count - 1);
+            match self.sender_counts.entry(key) {
+                hash_map::Entry::Occupied(count) if *count.get() == 1 => _ = count.remove(),
+                count => _ = count.and_modify(|count| *count -= 1),
             }
         }
         entry.get_submitted_id()
     }
 
-    pub fn resolve_item(&mut self, id: ItemId, resolution: Resolution, now: Duration) {
+    fn resolve_item(&mut self, id: ItemId, resolution: Resolution, now: Duration) {
         if let Some(id) = self.remove_item(&id, now) {
             self.resolutions.push((id, resolution));
         }
@@ -462,10 +478,17 @@ impl Stream {
         }
     }
 
+    /// Call it after the commits that led to `state` have removed their items.
+    pub fn follow_state(&mut self, state: &dyn CommittedState, now: Duration) {
+        self.state_number = self.state_number.wrapping_add(1);
+        while self.proposed_ids.pop_front_if(|id| !self.entries.contains_key(id)).is_some() {}
+        self.evict_invalid(state, now);
+    }
+
     /// Evicts items until the oldest one in flight of each class is valid, since only that one can be
     /// overdue. Checking the others at each block would cost most when the node is overloaded.
     /// Unsent items are checked when they are sent.
-    pub fn evict_invalid(&mut self, state: &dyn CommittedState, now: Duration) {
+    fn evict_invalid(&mut self, state: &dyn CommittedState, now: Duration) {
         for index in 0..self.queues.len() {
             while let Some((_, oldest)) = self.queues[index].window.in_flight.first_key_value()
                 && self.evict_if_invalid(oldest.id, state, now)
@@ -481,7 +504,7 @@ impl Stream {
                 if !entry.requires_commit() {
                     window.acknowledge_item(sequence, now);
                     entry.stage = Stage::Proposed;
-                    self.proposed_ids.push(id);
+                    self.proposed_ids.push_back(id);
                 }
             }
         }
@@ -498,8 +521,9 @@ impl Stream {
     pub fn requeue_dropped(&mut self, is_dropped: impl Fn(&ItemId) -> bool, now: Duration) {
         let requires_commit =
             |id: &_| self.entries.get(id).is_some_and(|entry| entry.requires_commit());
-        let ids: Vec<_> =
-            self.proposed_ids.extract_if(.., |id| is_dropped(id) || requires_commit(id)).collect();
+        let (ids, remaining_ids): (VecDeque<_>, _) =
+            self.proposed_ids.iter().partition(|id| is_dropped(id) || requires_commit(id));
+        self.proposed_ids = remaining_ids;
         for id in ids.into_iter().rev() {
             if let Some(entry) =
                 self.entries.get_mut(&id).filter(|entry| entry.stage == Stage::Proposed)
@@ -524,22 +548,30 @@ impl Stream {
         proposed: &ProposedBlocks,
         conditions: Conditions,
     ) -> Vec<(Class, Item)> {
-        let (Conditions { state, now, .. }, mut items) = (conditions, Vec::new());
+        let Conditions { state, now, .. } = conditions;
+        let unsent_count: usize =
+            self.queues.iter().flat_map(|queue| &queue.unsent).map(VecDeque::len).sum();
+        let mut items = Vec::with_capacity(unsent_count.min(MAX_RESERVED_ITEM_COUNT));
         while let Some(index) = self.find_sendable_class(conditions) {
             let id = self.queues[index].pop_unsent(|id| {
                 let change = self.entries.get(id).and_then(|entry| entry.item.get_transaction());
                 change.is_some_and(|change| state.predict_rejection(change))
             });
             let id = id.expect("the class has an unsent item");
-            let is_unsent = self.entries.get(&id).is_some_and(|entry| entry.stage == Stage::Unsent);
-            if !is_unsent || self.evict_if_invalid(id, state, now) {
+            let Some(entry) = self.entries.get(&id).filter(|entry| entry.stage == Stage::Unsent)
+            else {
+                continue;
+            };
+            if entry.valid_state_number != Some(self.state_number)
+                && self.evict_if_invalid(id, state, now)
+            {
                 continue;
             }
             let entry = self.entries.get_mut(&id).expect("the item is unsent");
             let sender_key = get_sender_key(&entry.item);
             if proposed.contains(&id) && !entry.requires_commit() {
                 entry.stage = Stage::Proposed;
-                self.proposed_ids.push(id);
+                self.proposed_ids.push_back(id);
             } else {
                 let weight = entry.item.compute_weight(&self.tuning);
                 let sequence = self.queues[index].window.add_item(id, weight, now);

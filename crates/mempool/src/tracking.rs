@@ -90,11 +90,20 @@ impl Mempool {
         }
         let oldest_at = self.arrivals.committed_at.saturating_sub(self.tuning.max_proposal_age);
         settled.extend(self.proposed.remove_blocks(|block| block.arrived_at < oldest_at));
+        let mut entry_count = 0;
         for (id, entry) in entries {
-            let (position, epoch, outcome) = (entry.position, entry.epoch, entry.outcome.clone());
-            let id = ItemId::from(*id);
-            self.stream.resolve_item(id, Resolution::Committed { position, epoch, outcome }, now);
+            entry_count += 1;
+            // Most entries are of other origins, and reading one would miss the CPU cache.
+            if let Some(id) = self.stream.remove_item(&ItemId::from(*id), now) {
+                let (position, epoch, outcome) =
+                    (entry.position, entry.epoch, entry.outcome.clone());
+                self.stream
+                    .resolutions
+                    .push((id, Resolution::Committed { position, epoch, outcome }));
+            }
         }
+        // A block whose transactions have all been executed has nothing to return.
+        settled.retain(|block| block.header != *header || entry_count < payload.transactions.len());
         self.settled_blocks.extend(settled);
         self.complete_barriers(&payload.barriers, now)
     }
@@ -104,7 +113,7 @@ impl Mempool {
         let Conditions { state, now, .. } = conditions;
         let settled = std::mem::take(&mut self.settled_blocks);
         self.return_items(settled, conditions);
-        self.stream.evict_invalid(state, now);
+        self.stream.follow_state(state, now);
         let min_queued_at = self.arrivals.committed_at.saturating_sub(self.tuning.max_proposal_age);
         self.queue.trim_lanes(state, min_queued_at);
         self.remove_completed_inclusion_requests(now);
