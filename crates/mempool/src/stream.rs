@@ -44,7 +44,7 @@ struct Entry {
     /// Whether a client of this node submitted it.
     is_submitted: bool,
     orphan_count: u8,
-    /// The [`Stream::state_number`] at which it was admitted. It needs no further check in that state.
+    /// The [`Stream::state_number`] at which a transfer was admitted, and needs no further check.
     valid_state_number: Option<u32>,
     /// Its part of its sender's entry in [`Stream::reserved_amounts`].
     reserved_amount: u128,
@@ -387,7 +387,8 @@ impl Stream {
                 stage: Stage::Unsent,
                 is_submitted: false,
                 orphan_count: 0,
-                valid_state_number: is_submitted.then_some(self.state_number),
+                valid_state_number: (is_submitted && class == Class::Transfer)
+                    .then_some(self.state_number),
                 reserved_amount: 0,
             })
         });

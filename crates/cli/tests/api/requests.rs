@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use handoff_client::api::{BatchItem, ErrorCode, MAX_BATCH_SIZE, headers};
-use handoff_client::{NodeClient, Protocol};
-use handoff_types::Position;
+use handoff_client::{NodeClient, Protocol, SubmitError};
+use handoff_types::{Action, Position, TransactionBody};
 use serde_json::json;
 use tokio::task::JoinSet;
 
@@ -108,6 +108,68 @@ async fn a_full_queue_refuses_transactions_and_loses_none() -> Result<()> {
     }
     positions.sort();
     assert!(positions.into_iter().eq(0..100));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flood_of_batches_is_refused_whole_and_a_light_sender_is_not() -> Result<()> {
+    let limit_queue =
+        |config: &mut handoff_node::files::Config| config.limits.max_pending_transactions = 2000;
+    let cluster = Cluster::start_with_config(LONG_EPOCH_MS, limit_queue).await?;
+    let (refusal_count, mut flood) = (Arc::new(AtomicUsize::new(0)), JoinSet::new());
+    let is_overloaded = |item: &BatchItem| matches!(item, BatchItem::Error { error } if error.code == ErrorCode::Overloaded);
+    for task_index in 0..8 {
+        let (node, refusal_count) = (cluster.get_node(0).clone(), refusal_count.clone());
+        flood.spawn(async move {
+            for first_nonce in (task_index << 32..).step_by(500) {
+                let batch = sign_transfers(first_nonce..first_nonce + 500);
+                while let Err(error) = node.submit_batch(batch.clone()).await.inspect(|items| {
+                    assert!(!items.iter().any(is_overloaded), "a batch was admitted in part");
+                }) {
+                    let is_refusal = error.get_code() == Some(ErrorCode::Overloaded);
+                    refusal_count.fetch_add(is_refusal.into(), Ordering::SeqCst);
+                    tokio::time::sleep(Duration::from_millis(5)).await;
+                }
+            }
+        });
+    }
+    let (key, chain_id) = (KEYS.derive_load_key(1), cluster.local.network.chain_id);
+    let (mut next_nonce, mut contended_count) = (0, 0);
+    while contended_count < 10 {
+        let mut batch = sign_transfers(next_nonce..next_nonce + 20);
+        for transfer in &mut batch {
+            let body = TransactionBody { sender: key.get_public_key(), ..transfer.body.clone() };
+            *transfer = body.sign(&chain_id, &key);
+        }
+        let previous_count = refusal_count.load(Ordering::SeqCst);
+        let result = cluster.get_node(0).submit_batch(batch).await;
+        let is_refused = match &result {
+            Ok(items) => items.iter().any(is_overloaded),
+            Err(error) => error.get_code() == Some(ErrorCode::Overloaded),
+        };
+        assert!(!is_refused, "{result:?}");
+        flood.try_join_next().transpose()?;
+        contended_count += usize::from(refusal_count.load(Ordering::SeqCst) > previous_count);
+        next_nonce += 20;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_undecodable_transaction_of_a_binary_batch_does_not_affect_the_others() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let mut batch = sign_transfers(0..4);
+    if let Action::Transfer { reference, .. } = &mut batch[1].body.action {
+        *reference = "a".repeat(65);
+    }
+    batch[2].signature = batch[0].signature;
+    let results = cluster.client.submit_batch(&batch).await;
+    let is_invalid = |result: &Result<_, _>| matches!(result, Err(SubmitError::Refused(error)) if error.code == ErrorCode::InvalidTransaction);
+    assert!(results[1..3].iter().all(is_invalid), "{results:?}");
+    for index in [0, 3] {
+        let expected_id = batch[index].body.compute_id(&cluster.local.network.chain_id);
+        assert_eq!(results[index].clone()?.id, expected_id);
+    }
     Ok(())
 }
 

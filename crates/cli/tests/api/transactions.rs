@@ -126,6 +126,11 @@ async fn the_log_stream_resumes_on_any_node_without_gaps() -> Result<()> {
             retry_request(async || node.get_log(Position(from), usize::MAX, Duration::ZERO).await)
                 .await?;
         assert_eq!(page.entries.len(), expected_count);
+        let read_binary =
+            async || node.get_binary_log(Position(from), usize::MAX, Duration::ZERO).await;
+        let binary_page = retry_request(read_binary).await?;
+        assert_eq!(binary_page.next_position, page.next_position);
+        assert!(binary_page.entries.into_iter().eq(page.entries.into_iter().map(Into::into)));
     }
     Ok(())
 }
