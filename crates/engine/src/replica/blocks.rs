@@ -7,7 +7,8 @@ use handoff_crypto::Signature;
 use handoff_dissemination::{Event, decompress_payload};
 use handoff_epoch::predict_first_leader;
 use handoff_types::{
-    Barrier, Block, Domain, Hash, Height, Peer, PublicKey, SharedPayload, decode, get_encoded_size,
+    Barrier, Block, Channel, Domain, Hash, Height, Peer, PublicKey, SharedPayload, decode,
+    get_encoded_size,
 };
 
 use super::Replica;
@@ -73,7 +74,7 @@ impl Replica {
                 self.add_payload(&block_hash, payload, now)?;
             }
             (Acceptance::Accepted(block_hash), Delivery::Compressed(bytes)) => {
-                self.add_compressed_payload(&block_hash, &bytes, now)?;
+                self.add_compressed_payload(&block_hash, &bytes, host)?;
             }
             (Acceptance::Accepted(block_hash), Delivery::Shards { manifest, plan }) => {
                 let assignment = plan.assign_relays(&manifest, live.state.get_validators());
@@ -192,9 +193,8 @@ impl Replica {
             match event {
                 Event::Relay { recipients, shard } => Message::Shard(shard).send(&recipients, host),
                 Event::PayloadAvailable { block_hash, bytes } => {
-                    let now = host.get_time().monotonic;
                     // Only the leader can have made the shards inconsistent, and it will time out.
-                    if self.add_compressed_payload(&block_hash, &bytes, now).is_err() {
+                    if self.add_compressed_payload(&block_hash, &bytes, host).is_err() {
                         tracing::debug!(%block_hash, "the shards do not match their header");
                     }
                 }
@@ -206,12 +206,19 @@ impl Replica {
         &mut self,
         block_hash: &Hash,
         compressed: &[u8],
-        now: Duration,
+        host: &dyn Host,
     ) -> Result<(), ConsensusError> {
-        let payload = decompress_payload(compressed).ok().and_then(|bytes| decode(&bytes).ok());
-        let payload: SharedPayload = payload.ok_or(ConsensusError::PayloadHash)?;
+        let payload: SharedPayload =
+            match decompress_payload(compressed).map(|bytes| decode(&bytes)) {
+                Ok(Ok(payload)) => payload,
+                Ok(Err(error)) if error.is_unknown_tag() => {
+                    host.record_unknown_message(Channel::Consensus);
+                    return Ok(());
+                }
+                _ => return Err(ConsensusError::PayloadHash),
+            };
         payload.attach_compressed(compressed);
-        self.add_payload(block_hash, payload, now)
+        self.add_payload(block_hash, payload, host.get_time().monotonic)
     }
 
     fn add_payload(
