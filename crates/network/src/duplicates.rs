@@ -150,3 +150,20 @@ impl Mesh {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{Priority, encode};
+
+    #[test]
+    fn a_priority_keeps_its_encoding() {
+        let priority = Priority {
+            is_enabled: true,
+            lease_number: 2,
+            has_recovered: false,
+            is_at_listed_address: true,
+            instance_id: 3,
+        };
+        assert_eq!(encode(&priority), encode(&(true, 2_u64, false, true, 3_u128)));
+    }
+}

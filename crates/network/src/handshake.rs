@@ -309,6 +309,28 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_hello_and_the_binding_keep_their_encodings() {
+        let chain_id = ChainId([1; 32]);
+        let hello = Hello {
+            chain_id,
+            genesis_hash: Some(Hash([2; 32])),
+            instance_id: 3,
+            dial_number: 4,
+            expected_identity: Some(PublicKey([5; 32])),
+            proofs: vec![(PublicKey([6; 32]), Signature([7; 64]))],
+            lease_number: 8,
+            is_padding_requested: true,
+        };
+        let proofs = vec![([6_u8; 32], [7_u8; 64])];
+        let expected =
+            ([1_u8; 32], Some([2_u8; 32]), 3_u128, 4_u64, Some([5_u8; 32]), proofs, 8_u64, true);
+        assert_eq!(encode(&hello), encode(&expected));
+        let binding = Binding { chain_id, exported_secret: [2; 32], is_dialer: true };
+        let expected = [&b"handoff/connection/v1"[..], &[1; 32], &[2; 32], &[1]];
+        assert_eq!(binding.encode_message(), expected.concat());
+    }
+
+    #[test]
     fn proofs_are_valid_only_for_their_connection_chain_and_role() {
         let dialer =
             Binding { chain_id: ChainId([1; 32]), exported_secret: [2; 32], is_dialer: true };

@@ -15,6 +15,8 @@ mod connection;
 mod descriptors;
 mod dialer;
 mod duplicates;
+#[cfg(test)]
+mod fixtures;
 mod framing;
 mod handshake;
 mod handshake_thread;

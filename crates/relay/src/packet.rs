@@ -169,3 +169,47 @@ impl<'a> UnverifiedPacket<'a> {
         is_valid.then_some(self.packet).ok_or(PacketError::InvalidSignature)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use handoff_types::ProtocolVersion;
+
+    use super::*;
+
+    #[test]
+    fn packets_keep_their_encodings_of_version_5() {
+        let (keys, encoded_keys) = (vec![PublicKey([9; 32])], vec![[9_u8; 32]]);
+        let probe = Probe { nonce: 1, sequences: 2..3, targets: keys.clone() };
+        let acknowledgement = Acknowledgement {
+            nonce: 1,
+            session: 2,
+            next_sequence: 3,
+            has_missing_messages: true,
+            linked_targets: keys,
+        };
+        let mut bodies = vec![
+            (Body::Probe(probe), encode(&(0_u8, 1_u128, 2_u64, 3_u64, &encoded_keys))),
+            (
+                Body::Acknowledgement(acknowledgement),
+                encode(&(1_u8, 1_u128, 2_u128, 3_u64, true, &encoded_keys)),
+            ),
+        ];
+        for (channel, tag) in
+            [Channel::Consensus, Channel::Keys, Channel::Sync].into_iter().zip(0_u8..)
+        {
+            let body = Body::Message { session: 1, sequence: 2, channel, bytes: vec![3] };
+            bodies.push((body, encode(&(2_u8, 1_u128, 2_u64, tag, vec![3_u8]))));
+        }
+        let header = encode(&(vec![[1_u8; 32]], [5_u8, 6], vec![[2_u8; 32]], [3_u8; 32]));
+        for (body, expected) in bodies {
+            let packet = Packet {
+                origin: vec![PublicKey([1; 32])],
+                versions: VersionRange::ending_at(ProtocolVersion(6)),
+                relays: vec![PublicKey([2; 32])],
+                destination: PublicKey([3; 32]),
+                body,
+            };
+            assert_eq!(encode(&packet), [&header[..], &expected].concat());
+        }
+    }
+}
