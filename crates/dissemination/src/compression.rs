@@ -1,11 +1,13 @@
 //! Compressing payloads and relayed streams. Their signatures do not shrink, but their repeated
 //! accounts, amounts and times do.
 
+use std::cell::RefCell;
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_types::encode;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
+use zstd::bulk::Decompressor;
 
 /// A shorter encoding fits a few packets, and shrinks by under a fifth.
 const MIN_COMPRESSED_BYTES: usize = 4 << 10;
@@ -13,6 +15,11 @@ const MIN_COMPRESSED_BYTES: usize = 4 << 10;
 const MAX_RATIO: usize = 4;
 /// Higher levels gain little on signatures and keys.
 const LEVEL: i32 = 1;
+
+thread_local! {
+    /// A new context costs as much as a gateway's batch.
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 pub fn compress_payload(payload: &[u8]) -> Vec<u8> {
     zstd::bulk::compress(payload, LEVEL).expect("the output buffer has room for any input")
@@ -27,7 +34,7 @@ fn decompress_bytes(compressed: &[u8], max_bytes: usize) -> io::Result<Vec<u8>> 
     // The frame's own size saves the allocation of the limit for each small payload.
     let stated_bytes = zstd::zstd_safe::get_frame_content_size(compressed).ok().flatten();
     let capacity = stated_bytes.unwrap_or(u64::MAX).min(max_bytes as u64);
-    zstd::bulk::decompress(compressed, capacity as usize)
+    DECOMPRESSOR.with_borrow_mut(|context| context.decompress(compressed, capacity as usize))
 }
 
 fn compute_max_expansion(compressed: &[u8]) -> usize {

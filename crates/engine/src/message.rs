@@ -38,12 +38,15 @@ pub enum Delivery {
 pub enum Message {
     /// A part of the sender's stream, for a proposer.
     Stream(Segment),
-    /// A part of the sender's stream, for a gateway, which relays it to the proposers.
-    GatewayStream(Segment),
+    /// A part of the sender's stream, for a gateway, which relays it to the proposers. If no other
+    /// gateway gets it, it has the number of a [`Message::StreamReceipt`].
+    GatewayStream(Segment, Option<u32>),
     /// A gateway's verified parts of streams, each with its origin.
     RelayedStreams(Compressible<Vec<(PublicKey, Segment)>>),
     /// What the leader has left out. The receiver forwards it too, and complains if it stays out.
     InclusionRequest(Segment),
+    /// The sender has queued the [`Message::GatewayStream`] with this number for relaying.
+    StreamReceipt(u32),
     /// The number of the sender's generation. A receiver of a newer one answers with its proof.
     Generation {
         number: u64,
@@ -131,14 +134,14 @@ pub fn hash_proposal(domains: &VoteDomains, proposal: &Proposal, payload: &Deliv
 }
 
 impl Message {
-    /// Whether `bytes` begin like one of the first four variants, which the payload actor handles.
+    /// Whether `bytes` begin like one of the first five variants, which the payload actor handles.
     pub(crate) fn is_stream_encoding(bytes: &[u8]) -> bool {
-        matches!(bytes.first(), Some(0..4))
+        matches!(bytes.first(), Some(0..5))
     }
 
     /// Whether `bytes` begin like [`Message::Generation`] or [`Message::GenerationProof`].
     pub(crate) fn is_generation_encoding(bytes: &[u8]) -> bool {
-        matches!(bytes.first(), Some(4..6))
+        matches!(bytes.first(), Some(5..7))
     }
 
     /// Whether `bytes` are a ping, a progress probe or an answer to one. No commit waits for those.

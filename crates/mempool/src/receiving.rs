@@ -79,11 +79,14 @@ impl Mempool {
         &mut self,
         conditions: Conditions,
     ) -> Vec<Batch<HashedTransaction>> {
+        // A proposer that is behind keeps no copy of what a block has. If that block is orphaned, the
+        // origin resends the item.
+        let has_backlog = self.unverified_queue.count_items() > self.tuning.max_job_length;
         self.unverified_queue.take_job(&self.chain_id, |lane_id, item| {
             let id = item.get_id();
             let is_redundant = match lane_id.0.purpose {
-                Purpose::Propose => self.proposed.has_held_item(&id),
-                Purpose::Relay | Purpose::Adopt => self.proposed.contains(&id),
+                Purpose::Propose if !has_backlog => self.proposed.has_held_item(&id),
+                _ => self.proposed.contains(&id),
             };
             !is_redundant && item.check_validity(conditions.state).is_ok()
         })

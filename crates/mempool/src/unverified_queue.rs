@@ -40,6 +40,10 @@ impl UnverifiedQueue {
         self.queue.count_lanes() == 0
     }
 
+    pub(crate) fn count_items(&self) -> usize {
+        self.queue.count_values()
+    }
+
     pub(crate) fn add_segment(&mut self, route: Route, segment: Segment, capacity: Capacity) {
         let Segment { barriers, mut urgent, mut transactions } = segment;
         let is_change = |transaction: &mut Transaction| transaction.body.action.is_stake_change();

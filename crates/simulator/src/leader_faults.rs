@@ -60,7 +60,7 @@ fn retain_requests(message: &mut Message, mut predicate: impl FnMut(Hash) -> boo
     let mut is_retained = |bytes: Vec<u8>| predicate(handoff_crypto::hash_parts(&[&bytes]));
     let segments = match message {
         Message::Stream(segment)
-        | Message::GatewayStream(segment)
+        | Message::GatewayStream(segment, _)
         | Message::InclusionRequest(segment) => {
             vec![segment]
         }

@@ -26,7 +26,10 @@ fn get_kind_name(content: &Content) -> &'static str {
     match message {
         Message::Proposal { .. } => "proposals",
         Message::Shard(_) => "shards",
-        Message::Stream(_) | Message::GatewayStream(_) | Message::RelayedStreams(_) => "streams",
+        Message::Stream(_)
+        | Message::GatewayStream(..)
+        | Message::StreamReceipt(_)
+        | Message::RelayedStreams(_) => "streams",
         Message::Consensus(ConsensusMessage::Vote(_)) => "votes",
         Message::Consensus(ConsensusMessage::PartialAggregate(_)) => "sums",
         Message::Consensus(ConsensusMessage::Certificate(_)) => "certificates",

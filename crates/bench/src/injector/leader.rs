@@ -68,7 +68,7 @@ pub(super) fn is_forwarded(message: &Message) -> bool {
     matches!(
         message,
         Message::Stream(_)
-            | Message::GatewayStream(_)
+            | Message::GatewayStream(..)
             | Message::RelayedStreams(_)
             | Message::InclusionRequest(_)
     )

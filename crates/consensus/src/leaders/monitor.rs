@@ -152,7 +152,8 @@ impl LeaderMonitor {
         self.total_lateness = self.total_lateness.saturating_sub(compute_pace_allowance(condition));
         let is_empty = header.payload_hash == Payload::default().compute_hash();
         let min_interval = if is_empty { condition.tuning.idle_interval } else { Duration::ZERO };
-        self.next_block_at = now + compute_interval(condition).max(min_interval);
+        self.next_block_at =
+            now + compute_interval(condition, condition.block_bytes).max(min_interval);
     }
 
     /// Returns how long the oldest block that `round` decides has waited.

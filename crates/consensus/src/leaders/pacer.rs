@@ -15,11 +15,11 @@ use crate::condition::NetworkCondition;
 /// From this mean size, an empty block does not lengthen the next gap, which a standby must wait out.
 const MIN_BUSY_BLOCK_BYTES: usize = 512;
 
-/// Returns the time between two blocks that are not nearly full.
-pub(super) fn compute_interval(condition: &NetworkCondition) -> Duration {
+/// Returns the time from a block that is not nearly full to the next, at a size of `block_bytes`.
+pub(super) fn compute_interval(condition: &NetworkCondition, block_bytes: usize) -> Duration {
     let tuning = &condition.tuning;
     let max_interval = tuning.block_interval * tuning.max_slowdown;
-    let loaded_interval = 2 * compute_transfer_time(condition.block_bytes);
+    let loaded_interval = 2 * compute_transfer_time(block_bytes);
     let interval = tuning.block_interval.mul_f64(condition.slowdown);
     let interval = interval.max(loaded_interval.min(max_interval * 3 / 4));
     interval.max((2 * condition.get_queue_delay()).min(max_interval))
@@ -76,7 +76,8 @@ impl Pacer {
             self.window = tuning.leader_window.block_count;
             tuning.block_interval
         } else {
-            let interval = compute_interval(condition);
+            // A small block among large ones precedes a late payload or a backlog.
+            let interval = compute_interval(condition, condition.block_bytes.min(payload_bytes));
             let span = 4 * condition.commit_round_trip + compute_transfer_time(payload_bytes);
             self.window = (span.div_duration_f64(interval) as usize).saturating_add(1);
             interval

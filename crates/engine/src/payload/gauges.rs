@@ -17,8 +17,8 @@ impl StreamGauges {
         self.pending_count.load(Relaxed)
     }
 
-    /// Returns the age of this node's oldest unacknowledged item when the last block arrived that
-    /// found one. A node that receives only commits has no comparable figure.
+    /// Returns how long this node's last acknowledged item took, or the age of an older item in flight
+    /// if that is longer. A node that receives only commits has no comparable figure.
     pub fn get_forwarding_ms(&self) -> Option<u64> {
         self.receives_proposals.load(Relaxed).then(|| self.forwarding_ms.load(Relaxed))
     }
@@ -32,10 +32,19 @@ impl StreamGauges {
         self.pending_count.store(count, Relaxed);
     }
 
-    /// `age` is `None` if nothing is in flight. Returns whether a barrier must then be sent.
-    pub(super) fn record_forwarding(&self, age: Option<Duration>, is_proposal: bool) -> bool {
-        age.filter(|_| is_proposal)
-            .inspect(|age| self.forwarding_ms.store(age.as_millis() as u64, Relaxed));
+    /// `age` is that of the oldest item in flight before a block, if there was one. Returns whether a
+    /// barrier must be sent.
+    pub(super) fn record_forwarding(
+        &self,
+        age: Option<Duration>,
+        is_acknowledged: bool,
+        is_proposal: bool,
+    ) -> bool {
+        if let Some(age_ms) = age.map(|age| age.as_millis() as u64).filter(|_| is_proposal)
+            && (is_acknowledged || age_ms > self.forwarding_ms.load(Relaxed))
+        {
+            self.forwarding_ms.store(age_ms, Relaxed);
+        }
         self.receives_proposals.store(is_proposal, Relaxed);
         self.needs_measurement.swap(false, Relaxed) && age.is_none()
     }

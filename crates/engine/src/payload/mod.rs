@@ -6,6 +6,7 @@
 
 mod command;
 mod gauges;
+mod receipts;
 mod receiving;
 mod sending;
 mod update;
@@ -45,6 +46,7 @@ pub(crate) struct PayloadActor {
     next_job_at: Duration,
     last_request_at: Option<Duration>,
     job_count: usize,
+    receipts: receipts::Receipts,
     /// Under load, each resend moves the stream to the other gateway.
     resend_count: usize,
 }
@@ -94,6 +96,7 @@ impl PayloadActor {
             next_job_at: Duration::ZERO,
             last_request_at: None,
             job_count: 0,
+            receipts: Default::default(),
             resend_count: 0,
         }
     }
@@ -139,7 +142,8 @@ impl PayloadActor {
         if self.mempool.arrivals.newest_at != previous_block_at {
             let arrived_at = self.mempool.arrivals.newest_at;
             let age = oldest_sent_at.map(|sent_at| arrived_at.saturating_sub(sent_at));
-            if self.gauges.record_forwarding(age, self.view.can_complain) {
+            let is_acknowledged = self.mempool.get_oldest_send_time() != oldest_sent_at;
+            if self.gauges.record_forwarding(age, is_acknowledged, self.view.can_complain) {
                 self.mempool.add_probe();
             }
             self.check_inclusion(host);
@@ -256,7 +260,13 @@ impl Actor for PayloadActor {
     fn poll(&mut self, host: &mut dyn Host) -> Result<Option<Duration>, EngineError> {
         let barrier_deadline =
             self.mempool.sample_barrier(host.get_time().monotonic, &mut self.randomness);
-        let deadlines = [barrier_deadline, self.send_stream(host), self.request_verification(host)];
+        self.resend_unconfirmed(host);
+        let deadlines = [
+            barrier_deadline,
+            self.send_stream(host),
+            self.request_verification(host),
+            self.receipts.get_deadline(),
+        ];
         if !self.is_reported_available && self.mempool.has_payload() {
             self.is_reported_available = true;
             host.post(ReplicaInput::Payload(PayloadEvent::Available));

@@ -31,7 +31,11 @@ impl PayloadActor {
         let segments = match decode(bytes) {
             Ok(Message::Stream(segment)) => vec![(build_route(Purpose::Propose), segment)],
             Ok(Message::InclusionRequest(segment)) => vec![(build_route(Purpose::Adopt), segment)],
-            Ok(Message::GatewayStream(segment)) if is_gateway => {
+            Ok(Message::StreamReceipt(number)) => {
+                return self.receipts.record_receipt(sender.peer.get_identities(), number);
+            }
+            Ok(Message::GatewayStream(segment, number)) if is_gateway => {
+                number.inspect(|number| Message::StreamReceipt(*number).send(&[peer], host));
                 vec![(build_route(Purpose::Relay), segment)]
             }
             Ok(Message::RelayedStreams(Compressible(streams))) if is_staked => {

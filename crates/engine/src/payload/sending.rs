@@ -56,10 +56,24 @@ impl PayloadActor {
             own_gateway
                 .into_iter()
                 .for_each(|identity| self.relay_own_items(identity, &items, host));
-            let proposers = if is_direct { self.view.targets.proposers.as_slice() } else { &[] };
-            self.send_items(items, proposers, gateways, host);
+            let proposers =
+                if is_direct { self.view.targets.proposers.clone() } else { Vec::new() };
+            self.send_items(items, &proposers, gateways, host);
         }
         deadline
+    }
+
+    /// Sends directly what a gateway has not confirmed in time, and moves the stream to the next one.
+    pub(super) fn resend_unconfirmed(&mut self, host: &mut dyn Host) {
+        let pause = self.view.commit_timeout / 2;
+        let segments = self.receipts.take_overdue(pause, host.get_time().monotonic);
+        if !segments.is_empty() {
+            tracing::debug!(segment_count = segments.len(), "a gateway's receipt is overdue");
+            self.resend_count += 1;
+        }
+        for segment in segments {
+            Message::Stream(segment).send(&self.view.targets.proposers, host);
+        }
     }
 
     /// Adds `items` to this gateway's next batch, since a message for each would burden the proposers.
@@ -102,19 +116,31 @@ impl PayloadActor {
     }
 
     fn send_items(
-        &self,
+        &mut self,
         items: Vec<(Class, Item)>,
         proposers: &[PublicKey],
         mut gateways: Vec<PublicKey>,
         host: &mut dyn Host,
     ) {
+        let sole_gateway =
+            gateways.first().copied().filter(|_| self.view.is_loaded && gateways.len() == 1);
         gateways.extend(self.view.targets.upstream_gateway);
         let mut items = items.into_iter();
         while items.len() > 0 {
             let mut segment = Segment::default();
             segment.extend(items.by_ref().take(self.mempool.tuning.max_job_length));
             if !gateways.is_empty() {
-                Message::GatewayStream(segment.clone()).send(&gateways, host);
+                let number = sole_gateway.map(|gateway| {
+                    // The commit timeout includes the network's queueing delay.
+                    let timeout = self.view.commit_timeout / 8
+                        + host.get_round_trip(&gateway).unwrap_or_default();
+                    self.receipts.add_segment(
+                        gateway,
+                        segment.clone(),
+                        host.get_time().monotonic + timeout,
+                    )
+                });
+                Message::GatewayStream(segment.clone(), number).send(&gateways, host);
             }
             Message::Stream(segment).send(proposers, host);
         }
@@ -128,7 +154,12 @@ impl PayloadActor {
         let has_resent = !report.resent_items.is_empty();
         self.resend_count += usize::from(has_resent);
         self.enqueue_own_items(&report.resent_items, host);
-        self.send_items(report.resent_items, &self.view.targets.proposers, Vec::new(), host);
+        self.send_items(
+            report.resent_items,
+            &self.view.targets.proposers.clone(),
+            Vec::new(),
+            host,
+        );
         let is_overdue = self.check_command_inclusion(host) || report.lateness > Lateness::Timely;
         let overdue_term = (is_overdue && self.view.can_complain).then_some(bound.term_started_at);
         if std::mem::replace(&mut self.reported_overdue_term, overdue_term)

@@ -90,8 +90,11 @@ impl BlockSizer {
         let target_delay = commit_timeout.max(self.small_block_delay + TUNING.max_link_delay);
         let growth =
             target_delay.div_duration_f64(commit_delay).powi(2).min(TUNING.max_rate_growth);
-        // The time in which the previous payload was built counts toward this one.
-        let since = self.granted_until.replace(now).unwrap_or(self.last_block_at);
+        // The time in which the previous payload was built counts toward this one. Another leader
+        // began its last payload no earlier than its last block but one.
+        let previous_block_at = self.recent_counts.iter().rev().nth(1).map(|(at, _)| *at);
+        let since =
+            self.granted_until.replace(now).or(previous_block_at).unwrap_or(self.last_block_at);
         let span = now.saturating_sub(since).min(TUNING.max_link_delay);
         let min_rate =
             if growth < TUNING.max_rate_growth { 0.0 } else { TUNING.initial_bytes_per_second };

@@ -266,7 +266,8 @@ impl Replica {
             Message::Shard(_)
             | Message::SignedProposal { .. }
             | Message::Stream(_)
-            | Message::GatewayStream(_)
+            | Message::GatewayStream(..)
+            | Message::StreamReceipt(_)
             | Message::RelayedStreams(_)
             | Message::InclusionRequest(_)
             | Message::Command(_)

@@ -150,7 +150,7 @@ fn a_silent_gateway_and_a_silent_relay_in_each_region_cause_no_retransmission() 
     let counts = filter_with_state(&mut simulation, move |counts: &mut [usize; 3], packet| {
         let Content::Consensus(message) = packet.content else { return Verdict::Deliver };
         let index = match message {
-            Message::GatewayStream(_) if silent_gateways.contains(&packet.recipient) => 0,
+            Message::GatewayStream(..) if silent_gateways.contains(&packet.recipient) => 0,
             Message::Shard(_) if silent_relays.contains(&packet.sender) => 1,
             Message::Stream(_)
                 if senders.contains(&packet.sender) && packet.recipient == leader =>

@@ -108,6 +108,29 @@ fn two_paused_gateways_and_a_paused_pair_in_each_region_cost_little_and_are_repl
     Ok(())
 }
 
+#[test]
+fn a_paused_gateway_costs_a_loaded_chain_little_although_each_origin_uses_only_one() -> Outcome {
+    let (mut simulation, routing) = start_network(3_600_000)?;
+    let paused_nodes =
+        select_nodes(&simulation, &routing, |group| group.get_gateways()[..1].to_vec());
+    let nodes = list_other_nodes(&simulation, &paused_nodes);
+    let has_receipts = filter_with_state(&mut simulation, |has_receipts: &mut bool, packet| {
+        *has_receipts |= matches!(packet.content, Content::Consensus(Message::StreamReceipt(_)));
+        Verdict::Deliver
+    });
+    let offer_load = |simulation: &mut Simulation| {
+        nodes.iter().for_each(|node| _ = simulation.submit_transfers(*node, 20));
+        simulation.run_for(SECOND / 40)
+    };
+    (0..48).try_for_each(|_| offer_load(&mut simulation))?;
+    assert!(has_receipts.take(), "the chain is not loaded");
+    simulation.start_probes(&nodes, PROBE_INTERVAL);
+    simulation.inject_fault(&paused_nodes, Fault::Pause, INDEFINITELY)?;
+    (0..20).try_for_each(|_| offer_load(&mut simulation))?;
+    simulation.finish_probes(MAX_HEALTHY_LATENCY + Duration::from_millis(100))?;
+    Ok(())
+}
+
 /// Three other validators withhold their votes, so 9 of the 28 are faulty.
 #[test]
 fn aggregators_that_confirm_shares_without_serving_them_cause_no_timeout() -> Outcome {

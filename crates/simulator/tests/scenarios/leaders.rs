@@ -318,6 +318,10 @@ fn an_idle_node_measures_its_forwarding_time_on_request() -> Outcome {
         simulation.run_for(SECOND)?;
         let time_ms = gauges.get_forwarding_ms().unwrap();
         assert!(time_ms > 0 && expected_ms.contains(&time_ms), "{time_ms} ms, delay {delay_ms} ms");
+        // The next measurement does not begin at 0.
+        gauges.request_measurement();
+        simulation.run_for(SECOND / 4)?;
+        assert!(expected_ms.contains(&gauges.get_forwarding_ms().unwrap()), "delay {delay_ms} ms");
     }
     Ok(())
 }

@@ -124,7 +124,7 @@ fn censorship_of_too_little_stake_to_end_the_term_leaves_the_p99_under_1500_ms()
     network.simulation.set_filter(move |packet| {
         drop_if(match packet.content {
             _ if !victims.contains(&packet.sender) => false,
-            Content::Consensus(Message::GatewayStream(_)) => true,
+            Content::Consensus(Message::GatewayStream(..)) => true,
             Content::Consensus(Message::Stream(_) | Message::InclusionRequest(_)) => {
                 censors.contains(&packet.recipient)
             }
@@ -157,7 +157,7 @@ fn check_withholding(get_verdict: fn(Duration) -> Verdict) {
         let Content::Consensus(message) = packet.content else { return Verdict::Deliver };
         let is_from_victim = victims.contains(&packet.sender);
         let is_of_term = match message {
-            Message::GatewayStream(_) => return drop_if(is_from_victim),
+            Message::GatewayStream(..) => return drop_if(is_from_victim),
             Message::Stream(_) | Message::InclusionRequest(_) => {
                 return drop_if(is_from_victim && censors.contains(&packet.recipient));
             }

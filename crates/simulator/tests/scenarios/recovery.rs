@@ -97,7 +97,7 @@ fn an_epoch_does_not_begin_until_a_quorum_of_its_keys_has_recovered() -> Outcome
             packet.content,
             Content::Consensus(
                 Message::Stream(_)
-                    | Message::GatewayStream(_)
+                    | Message::GatewayStream(..)
                     | Message::InclusionRequest(_)
                     | Message::Consensus(ConsensusMessage::Complaint { .. })
             )
