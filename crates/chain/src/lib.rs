@@ -30,9 +30,9 @@ mod vector;
 mod verification;
 
 pub use application::{
-    Admission, Application, ApplicationChunks, ApplicationLayout, Execution, ExecutionContext,
-    Persistence, ProvedItem, ProvenSet, ProvenValidator, Queries, Refusal, Spending,
-    ValidatorPolicy, ValueCache,
+    Admission, Application, ApplicationChunks, ApplicationLayout, Cost, Execution,
+    ExecutionContext, Persistence, ProvedItem, ProvenSet, ProvenValidator, Queries, Refusal,
+    Spending, ValidatorPolicy, ValueCache,
 };
 pub use buffered_vector::{Buffered, BufferedTable, BufferedVector, PersistentVector};
 pub use builder::{SnapshotBuilder, SnapshotError};

@@ -14,7 +14,7 @@ use crate::application::{Restorer, check_transaction};
 use crate::replay::Buckets;
 use crate::segment::ITEM_BYTES;
 use crate::{
-    Application, ApplicationLayout, ExecutionContext, Hashed, MerkleVector, Queries, Refusal,
+    Application, ApplicationLayout, Cost, ExecutionContext, Hashed, MerkleVector, Queries, Refusal,
     Spending, ValidatorPolicy,
 };
 
@@ -141,6 +141,11 @@ impl Snapshot {
     /// See [`crate::Admission::get_spending`].
     pub fn get_spending(&self, transaction: &Transaction) -> Option<Spending> {
         self.application.get_spending(&self.get_context(), &transaction.body)
+    }
+
+    /// See [`crate::Admission::get_cost`].
+    pub fn get_cost(&self, transaction: &Transaction) -> Option<Cost> {
+        self.application.get_cost(&self.get_context(), &transaction.body)
     }
 
     /// See [`crate::Admission::predict_rejection`].

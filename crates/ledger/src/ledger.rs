@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use handoff_chain::{
     Admission, Application, ApplicationChunks, ApplicationLayout, BalanceTable, Chunk, ChunkId,
-    Execution, ExecutionContext, Persistence, Queries, Refusal, Spending, ValidatorPolicy,
+    Cost, Execution, ExecutionContext, Persistence, Queries, Refusal, Spending, ValidatorPolicy,
     ValueCache,
 };
 use handoff_staking::{Releases, StakeFunds, Staking};
@@ -168,6 +168,21 @@ impl Admission for Ledger {
             .filter(|sum| *sum <= balance_after_fee.0)
             .unwrap_or(0);
         Some(Spending { max_debit: Amount(paid_amount + fee), balance_after_fee })
+    }
+
+    fn get_cost(&self, context: &ExecutionContext, body: &TransactionBody) -> Option<Cost> {
+        let fee = Some(context.parameters.transaction_fee).filter(|fee| fee.0 > 0)?;
+        let cost = Cost { fee, max_fee: fee, amount: Amount(0), recipient: None };
+        Some(match body.action {
+            Action::Transfer { recipient, amount, .. } => {
+                let max_fee = self.find_account_fee(context).unwrap_or(fee);
+                Cost { fee, max_fee, amount, recipient: Some(recipient) }
+            }
+            Action::Join { stake, .. } | Action::SetStake { stake } => {
+                Cost { amount: Amount(stake.0.into()), ..cost }
+            }
+            _ => cost,
+        })
     }
 
     fn predict_rejection(&self, context: &ExecutionContext, body: &TransactionBody) -> bool {

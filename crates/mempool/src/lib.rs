@@ -5,10 +5,13 @@
 //! items that it contains, so no peer's claim affects a credit, a refusal or a complaint.
 
 mod barriers;
+mod budget;
 mod fair_queue;
 mod full_queue;
 mod inclusion;
 mod item;
+mod logged_debits;
+mod notices;
 mod proposed;
 mod queue;
 mod receiving;
@@ -21,7 +24,7 @@ mod window;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use handoff_chain::{Refusal, Spending};
+use handoff_chain::{Cost, Refusal, Spending};
 use handoff_types::{
     ChainId, Epoch, MAX_BLOCK_AGE_MS, Outcome, Position, PublicKey, Transaction, TransactionId,
     VerifiedTransaction,
@@ -99,6 +102,11 @@ pub trait CommittedState {
         None
     }
 
+    /// See [`handoff_chain::Admission::get_cost`].
+    fn get_cost(&self, _transaction: &Transaction) -> Option<Cost> {
+        None
+    }
+
     /// See [`handoff_chain::Admission::predict_rejection`].
     fn predict_rejection(&self, _transaction: &Transaction) -> bool {
         false
@@ -111,6 +119,10 @@ pub struct Conditions<'a> {
     pub state: &'a dyn CommittedState,
     /// Whether this node has recovered and follows the chain.
     pub is_current: bool,
+    /// The chain time of a block that this node would propose now.
+    pub time_ms: u64,
+    /// A transaction that expires within this time may do so before its payload is proposed.
+    pub min_lifetime_ms: u64,
     /// The latest expiry that a block may accept soon, by this node's clock.
     pub max_expiry_ms: u64,
     /// The part of `max_expiry_ms` that allows for a clock that is ahead of this node's.
@@ -129,6 +141,11 @@ impl Conditions<'_> {
     /// be overdue under every leader.
     fn get_stream_expiry_limit_ms(&self) -> u64 {
         self.state.get_latest_expiry_ms().saturating_add(self.max_clock_drift_ms)
+    }
+
+    /// Whether a block that this node proposed now would skip `expiry_ms` as too late.
+    fn is_expiry_too_late(&self, expiry_ms: u64) -> bool {
+        expiry_ms > self.max_expiry_ms.saturating_sub(self.max_clock_drift_ms)
     }
 
     /// Whether the head is at most [`MAX_BLOCK_AGE_MS`] behind this node's clock. An expiry that the
@@ -158,6 +175,10 @@ pub struct Mempool {
     stream: stream::Stream,
     queue: queue::ProposalQueue,
     proposed: proposed::ProposedBlocks,
+    budget: budget::FeeBudget,
+    exhausted_senders: notices::ExhaustedSenders,
+    /// Whether a commit since the last [`Mempool::follow_state`] has had a notice.
+    has_new_notice: bool,
     /// The blocks that commits have passed since the last [`Mempool::follow_state`].
     settled_blocks: Vec<proposed::ProposedBlock>,
     /// The last inclusion request of each peer.
@@ -185,6 +206,9 @@ impl Mempool {
             stream: stream::Stream::new(tuning),
             queue: queue::ProposalQueue::new(tuning),
             proposed: Default::default(),
+            budget: Default::default(),
+            exhausted_senders: Default::default(),
+            has_new_notice: false,
             settled_blocks: Vec::new(),
             inclusion_requests: BTreeMap::new(),
             unknown_senders: VecDeque::new(),

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
-use handoff_types::{Header, ReconfigurationCommand};
+use handoff_types::{Block, Epoch, Header, ReconfigurationCommand, Round};
 
 use crate::Item;
 use crate::item::ItemId;
@@ -15,13 +15,18 @@ use crate::item::ItemId;
 const MAX_ID_COUNT: usize = 1 << 18;
 
 pub(crate) struct ProposedBlock {
-    pub header: Header,
-    pub command: Option<ReconfigurationCommand>,
+    pub block: Block,
     pub arrived_at: Duration,
     /// The value says whether `held_items` has the item. The order of the ids is random.
     pub ids: HashMap<ItemId, bool>,
     /// This node's verified copies of the block's items, which return if it is orphaned.
     pub held_items: Vec<Item>,
+}
+
+impl ProposedBlock {
+    pub fn get_round(&self) -> (Epoch, Round) {
+        (self.block.header.epoch, self.block.header.round)
+    }
 }
 
 #[derive(Default)]
@@ -66,11 +71,15 @@ impl ProposedBlocks {
     }
 
     pub fn has_block(&self, header: &Header) -> bool {
-        self.blocks.iter().any(|block| block.header == *header)
+        self.blocks.iter().any(|proposed| proposed.block.header == *header)
     }
 
     pub fn iter_commands(&self) -> impl Iterator<Item = &ReconfigurationCommand> {
-        self.blocks.iter().filter_map(|block| block.command.as_ref())
+        self.iter_blocks().filter_map(|block| block.payload.command.as_ref())
+    }
+
+    pub fn iter_blocks(&self) -> impl Iterator<Item = &Block> {
+        self.blocks.iter().map(|proposed| &proposed.block)
     }
 
     pub fn has_capacity(&self) -> bool {

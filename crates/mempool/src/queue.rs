@@ -12,9 +12,11 @@ use handoff_types::limits::{
 };
 use handoff_types::{Barrier, Hash, Payload, get_encoded_size};
 
+use crate::budget::{FeeBudget, Omission};
 use crate::fair_queue::{Capacity, FairQueue};
+use crate::notices::{ExhaustedSenders, NOTICE_BYTES, append_notices};
 use crate::proposed::ProposedBlocks;
-use crate::{Class, CommittedState, FlowTuning, Item, LaneId};
+use crate::{Class, CommittedState, Conditions, FlowTuning, Item, LaneId};
 
 struct QueuedItem {
     item: Item,
@@ -22,10 +24,11 @@ struct QueuedItem {
     queued_at: Duration,
 }
 
-/// What decides whether a queued item is already in a block.
+/// What decides whether a queued item is already in a block, and whether its fee is paid.
 pub(crate) struct KnownBlocks<'a> {
     pub proposed: &'a mut ProposedBlocks,
-    pub state: &'a dyn CommittedState,
+    pub budget: &'a mut FeeBudget,
+    pub exhausted_senders: &'a mut ExhaustedSenders,
     /// When the newest committed block arrived.
     pub committed_at: Duration,
 }
@@ -79,12 +82,20 @@ impl ProposalQueue {
         }
     }
 
-    /// Removes from the front of each lane what has committed or become invalid. A barrier has no
+    /// Removes from the front of each lane what has committed, become invalid or been dropped by a proposer. A barrier has no
     /// expiry, so it is removed if it was queued before `min_queued_at`. Its origin resends it.
-    pub fn trim_lanes(&mut self, state: &dyn CommittedState, min_queued_at: Duration) {
+    pub fn trim_lanes(
+        &mut self,
+        state: &dyn CommittedState,
+        exhausted_senders: &ExhaustedSenders,
+        min_queued_at: Duration,
+    ) {
         let is_obsolete = |queued: &QueuedItem| match &queued.item {
             Item::Barrier(_) => queued.queued_at < min_queued_at,
-            transaction => transaction.check_validity(state).is_err(),
+            transaction => {
+                exhausted_senders.is_dropped(transaction, queued.queued_at)
+                    || transaction.check_validity(state).is_err()
+            }
         };
         for queue in [&mut self.stake_changes, &mut self.others] {
             queue.visit_lanes(|_, lane| while lane.pop_if(is_obsolete).is_some() {});
@@ -92,14 +103,16 @@ impl ProposalQueue {
     }
 
     /// Moves items to `payload`, as far as it stays within `max_bytes`. Each lane gets an equal
-    /// share. Returns the digests of the transactions. Execution skips any that has become invalid
-    /// since its verification.
+    /// share. Returns the digests of the transactions. Without a fee, execution skips any that has
+    /// become invalid since its verification.
     pub fn fill_payload(
         &mut self,
         payload: &mut Payload,
         max_bytes: usize,
-        KnownBlocks { proposed, state, committed_at }: KnownBlocks,
+        KnownBlocks { proposed, budget, exhausted_senders, committed_at }: KnownBlocks,
+        conditions: Conditions,
     ) -> Vec<Hash> {
+        let (state, mut notices) = (conditions.state, Vec::new());
         let mut free_bytes = max_bytes.saturating_sub(get_encoded_size(payload));
         let expected_count = self.count_items().min(free_bytes / self.others.get_mean_weight());
         payload.transactions.reserve_exact(expected_count);
@@ -128,7 +141,18 @@ impl ProposalQueue {
                         proposed.hold_item(item);
                         continue;
                     }
-                    if (queued_at <= committed_at && item.has_committed(state)) || !ids.insert(id) {
+                    if (queued_at <= committed_at && item.has_committed(state))
+                        || exhausted_senders.is_dropped(&item, queued_at)
+                        || !ids.insert(id)
+                    {
+                        continue;
+                    }
+                    if let Err(omission) = budget.add_item(&item, conditions) {
+                        if let Omission::SenderExhausted(sender) = omission {
+                            exhausted_senders.insert_sender(sender, conditions.now);
+                            notices.push(sender);
+                            free_bytes -= NOTICE_BYTES;
+                        }
                         continue;
                     }
                     used_bytes += item.compute_weight(&self.tuning);
@@ -145,6 +169,7 @@ impl ProposalQueue {
                 has_capacity
             });
         }
+        append_notices(payload, notices);
         // The limits on stored payloads count encoded bytes, and not spare capacity.
         payload.transactions.shrink_to_fit();
         digests

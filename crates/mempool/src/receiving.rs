@@ -6,10 +6,9 @@ use handoff_types::{Hash, HashedTransaction, Payload, VerifiedTransaction};
 
 use crate::fair_queue::Capacity;
 use crate::item::ItemId;
+use crate::notices::NOTICE_SEPARATOR;
 use crate::queue::KnownBlocks;
-use crate::{
-    Batch, Class, CommittedState, Conditions, Item, LaneId, Mempool, Purpose, Route, Segment,
-};
+use crate::{Batch, Class, Conditions, Item, LaneId, Mempool, Purpose, Route, Segment};
 
 /// A peer's recent inclusion requests. They are forgotten once their items have left the stream and
 /// `expires_at` has passed.
@@ -29,6 +28,7 @@ impl Mempool {
 
     /// Queues a peer's segment for verification.
     pub fn receive_segment(&mut self, route: Route, mut segment: Segment, conditions: Conditions) {
+        segment.barriers.retain(|barrier| *barrier != NOTICE_SEPARATOR);
         if route.purpose == Purpose::Adopt {
             let unstaked_count =
                 || self.inclusion_requests.values().filter(|requests| !requests.is_staked).count();
@@ -171,13 +171,17 @@ impl Mempool {
         &mut self,
         payload: &mut Payload,
         max_bytes: usize,
-        state: &dyn CommittedState,
+        conditions: Conditions,
     ) -> Vec<Hash> {
+        self.budget.begin_payload(&self.proposed, &self.chain_id, conditions);
         let blocks = KnownBlocks {
             proposed: &mut self.proposed,
-            state,
+            budget: &mut self.budget,
+            exhausted_senders: &mut self.exhausted_senders,
             committed_at: self.arrivals.committed_at,
         };
-        self.queue.fill_payload(payload, max_bytes, blocks)
+        let digests = self.queue.fill_payload(payload, max_bytes, blocks, conditions);
+        self.budget.filled_digests.clone_from(&digests);
+        digests
     }
 }

@@ -12,6 +12,8 @@ use handoff_types::limits::{MAX_KEY_PROOFS_PER_BLOCK, MAX_STAKE_CHANGES_PER_BLOC
 use handoff_types::{AccountId, Action, TransactionId, VerifiedTransaction, compute_transfer_time};
 
 use crate::item::ItemId;
+use crate::logged_debits::{DebitSum, LoggedDebits};
+use crate::notices::ExhaustedSenders;
 use crate::proposed::ProposedBlocks;
 use crate::window::CreditWindow;
 use crate::{
@@ -48,11 +50,38 @@ struct Entry {
     valid_state_number: Option<u32>,
     /// Its part of its sender's entry in [`Stream::reserved_amounts`].
     reserved_amount: u128,
+    /// Once its sender's logged debits exceed this, the balance at its last send does not cover its fee.
+    debit_limit: Option<DebitSum>,
 }
 
 impl Entry {
     fn requires_commit(&self) -> bool {
         self.orphan_count >= MAX_ORPHAN_COUNT
+    }
+
+    /// Whether the log shows that a proposer may have had to omit the item since it was sent.
+    fn is_sender_exhausted(&self, logged_debits: &LoggedDebits) -> bool {
+        let pair = self.item.get_transaction().zip(self.debit_limit);
+        pair.is_some_and(|(transaction, limit)| {
+            logged_debits.is_above_limit(&transaction.body.sender, limit)
+        })
+    }
+
+    /// Takes the limit from the balance in `state`.
+    fn renew_debit_limit(&mut self, logged_debits: &mut LoggedDebits, state: &dyn CommittedState) {
+        self.remove_debit_limit(logged_debits);
+        if let Some(transaction) = self.item.get_transaction()
+            && let Some(spending) = state.get_spending(transaction)
+        {
+            self.debit_limit =
+                Some(logged_debits.add_limit(&transaction.body.sender, spending.balance_after_fee));
+        }
+    }
+
+    fn remove_debit_limit(&mut self, logged_debits: &mut LoggedDebits) {
+        if let Some((transaction, _)) = self.item.get_transaction().zip(self.debit_limit.take()) {
+            logged_debits.remove_limit(&transaction.body.sender);
+        }
     }
 
     fn get_submitted_id(&self) -> Option<TransactionId> {
@@ -196,6 +225,7 @@ pub(crate) struct Stream {
     stake_change_count: usize,
     /// The most that the submitted transactions may debit from each sender. No value is 0.
     reserved_amounts: HashMap<AccountId, u128>,
+    pub logged_debits: LoggedDebits,
     /// The responses that clients are owed.
     pub resolutions: Vec<(TransactionId, Resolution)>,
 }
@@ -213,6 +243,7 @@ impl Stream {
             submitted_count: 0,
             stake_change_count: 0,
             reserved_amounts: HashMap::default(),
+            logged_debits: LoggedDebits::default(),
             resolutions: Vec::new(),
         }
     }
@@ -310,8 +341,7 @@ impl Stream {
             let previous_total = self.reserved_amounts.get(&sender).copied().unwrap_or(0);
             // Execution skips an expiry within the clock margin for now, so a later transfer could
             // spend the reserved amount first. A retry succeeds once the margin has elapsed.
-            let is_early = transaction.body.expires_at_ms
-                > conditions.max_expiry_ms.saturating_sub(conditions.max_clock_drift_ms);
+            let is_early = conditions.is_expiry_too_late(transaction.body.expires_at_ms);
             if is_early || previous_total > spending.balance_after_fee.0 {
                 return Err(Resolution::SenderOverloaded);
             }
@@ -390,6 +420,7 @@ impl Stream {
                 valid_state_number: (is_submitted && class == Class::Transfer)
                     .then_some(self.state_number),
                 reserved_amount: 0,
+                debit_limit: None,
             })
         });
         if let Some(key) =
@@ -422,7 +453,8 @@ impl Stream {
 
     /// Returns the id of the transaction, if a client submitted it.
     pub fn remove_item(&mut self, id: &ItemId, now: Duration) -> Option<TransactionId> {
-        let entry = self.entries.remove(id)?;
+        let mut entry = self.entries.remove(id)?;
+        entry.remove_debit_limit(&mut self.logged_debits);
         self.remove_unsent_change(get_sender_key(&entry.item), id, now);
         if let Stage::InFlight { sequence } = entry.stage {
             self.queues[entry.class as usize].window.acknowledge_item(sequence, now);
@@ -535,6 +567,43 @@ impl Stream {
         }
     }
 
+    /// Takes an item out of its window, as a block with it would have, and queues it behind the others.
+    fn requeue_in_flight(&mut self, id: ItemId, now: Duration) {
+        let entry = self.entries.get_mut(&id).expect("the item is in flight");
+        if let Stage::InFlight { sequence } = std::mem::replace(&mut entry.stage, Stage::Unsent) {
+            let queue = &mut self.queues[entry.class as usize];
+            queue.window.acknowledge_item(sequence, now);
+            queue.unsent[Subqueue::General as usize].push_back((id, now));
+        }
+    }
+
+    /// Requeues the transfers that a proposer has dropped, as far as the log justifies that.
+    pub fn requeue_exhausted(&mut self, senders: &ExhaustedSenders, now: Duration) {
+        let in_flight = self.queues.iter().flat_map(|queue| queue.window.in_flight.values());
+        let dropped = in_flight.filter(|item| {
+            let entry = &self.entries[&item.id];
+            senders.is_dropped(&entry.item, item.first_sent_at)
+                && entry.is_sender_exhausted(&self.logged_debits)
+        });
+        for id in Vec::from_iter(dropped.map(|item| item.id)) {
+            self.requeue_in_flight(id, now);
+        }
+    }
+
+    /// Whether an honest proposer may have omitted the item, because its fee might not have been paid.
+    fn is_omission_justified(
+        &self,
+        id: &ItemId,
+        Conditions { state, min_lifetime_ms, .. }: Conditions,
+    ) -> bool {
+        let entry = &self.entries[id];
+        entry.is_sender_exhausted(&self.logged_debits)
+            || entry.item.get_transaction().is_some_and(|transaction| {
+                transaction.body.expires_at_ms <= state.get_chain_time_ms() + min_lifetime_ms
+                    && state.get_cost(transaction).is_some()
+            })
+    }
+
     /// Returns the index of a class that has credit and an unsent item.
     pub fn find_sendable_class(&mut self, conditions: Conditions) -> Option<usize> {
         self.queues.iter_mut().position(|queue| {
@@ -577,6 +646,7 @@ impl Stream {
                 let weight = entry.item.compute_weight(&self.tuning);
                 let sequence = self.queues[index].window.add_item(id, weight, now);
                 entry.stage = Stage::InFlight { sequence };
+                entry.renew_debit_limit(&mut self.logged_debits, state);
                 items.push((entry.class, entry.item.clone()));
             }
             self.remove_unsent_change(sender_key, &id, now);
@@ -596,13 +666,36 @@ impl Stream {
         self.queues.iter().flat_map(|queue| self.iter_in_flight(queue)).collect()
     }
 
+    /// Returns whether a resend is due in the class at `index`, and its lateness. A late item whose
+    /// omission is justified is requeued instead, since its block may have had no room for a notice.
+    fn assess_oldest(
+        &mut self,
+        index: usize,
+        bound: InclusionBound,
+        arrivals: BlockArrivals,
+        conditions: Conditions,
+    ) -> (bool, Lateness) {
+        let timely = (false, Lateness::Timely);
+        while let Some((sequence, timer, eligible_at)) = self.queues[index].window.find_oldest() {
+            let id = self.queues[index].window.in_flight[&sequence].id;
+            let assessment = timer.assess_delay(eligible_at, bound, arrivals);
+            if assessment == timely || !self.is_omission_justified(&id, conditions) {
+                return assessment;
+            }
+            self.requeue_in_flight(id, conditions.now);
+            self.evict_invalid(conditions.state, conditions.now);
+        }
+        timely
+    }
+
     /// Applies the inclusion bound to the oldest item of each class.
     pub fn check_inclusion(
         &mut self,
         mut bound: InclusionBound,
         arrivals: BlockArrivals,
-        Conditions { state, validator_count, is_staked, now, .. }: Conditions,
+        conditions: Conditions,
     ) -> InclusionReport {
+        let Conditions { state, validator_count, is_staked, now, .. } = conditions;
         self.evict_invalid(state, now);
         let block_gap = arrivals.mean_gap.min(bound.timeout).max(bound.block_interval);
         let byte_time = block_gap * validator_count as u32 / self.tuning.total_quota_bytes as u32;
@@ -622,8 +715,7 @@ impl Stream {
                 window.quota_byte_time *=
                     (MAX_STAKE_CHANGES_PER_BLOCK / MAX_KEY_PROOFS_PER_BLOCK) as u32;
             }
-            let Some((_, timer, eligible_at)) = window.find_oldest() else { continue };
-            let (is_resend_due, lateness) = timer.assess_delay(eligible_at, bound, arrivals);
+            let (is_resend_due, lateness) = self.assess_oldest(index, bound, arrivals, conditions);
             if is_resend_due {
                 // The quota may exceed an unstaked node's link, and only a validator's complaint
                 // requires that the leader has every eligible item.
@@ -631,7 +723,7 @@ impl Stream {
                     true => self.tuning.max_job_length,
                     false => self.tuning.unstaked_resend_length,
                 };
-                let ids = window.start_resend(min_count, is_staked, now);
+                let ids = self.queues[index].window.start_resend(min_count, is_staked, now);
                 let entries = ids.iter().map(|id| &self.entries[id]);
                 report.resent_items.extend(entries.map(|entry| (entry.class, entry.item.clone())));
             }

@@ -9,7 +9,7 @@ use handoff_types::{
 
 use crate::item::ItemId;
 use crate::proposed::ProposedBlock;
-use crate::{Conditions, Mempool, Purpose, Resolution, Route};
+use crate::{CommittedState, Conditions, Mempool, Purpose, Resolution, Route};
 
 /// The items of orphaned blocks return on this route, whose identity no peer can prove.
 const ORPHAN_ROUTE: Route =
@@ -28,8 +28,7 @@ impl Mempool {
         let ids: foldhash::HashMap<_, _> = ids.map(|id| (id, false)).collect();
         self.stream.acknowledge_items(|id| ids.contains_key(id), now);
         self.proposed.add_block(ProposedBlock {
-            header: header.clone(),
-            command: payload.command.clone(),
+            block: block.clone(),
             arrived_at: now,
             ids,
             held_items: Vec::new(),
@@ -45,7 +44,7 @@ impl Mempool {
     pub fn follow_branch(&mut self, blocks: &[Block], conditions: Conditions) {
         let orphans = self
             .proposed
-            .remove_blocks(|other| blocks.iter().all(|block| block.header != other.header));
+            .remove_blocks(|other| blocks.iter().all(|block| block.header != other.block.header));
         blocks.iter().for_each(|block| self.record_proposal(block, conditions.now));
         self.return_items(orphans, conditions);
     }
@@ -73,13 +72,12 @@ impl Mempool {
         &mut self,
         Block { header, payload }: &Block,
         entries: impl Iterator<Item = (&'a TransactionId, &'a LogEntry)>,
+        state: &dyn CommittedState,
         now: Duration,
     ) -> Option<u64> {
         let last = (header.epoch, header.round);
-        let mut settled = self
-            .proposed
-            .remove_blocks(|proposed| (proposed.header.epoch, proposed.header.round) <= last);
-        let proposal = settled.iter_mut().find(|block| block.header == *header);
+        let mut settled = self.proposed.remove_blocks(|proposed| proposed.get_round() <= last);
+        let proposal = settled.iter_mut().find(|proposed| proposed.block.header == *header);
         if let Some(proposal) = proposal {
             proposal.ids.clear();
             proposal.held_items.clear();
@@ -101,9 +99,14 @@ impl Mempool {
                     .resolutions
                     .push((id, Resolution::Committed { position, epoch, outcome }));
             }
+            self.stream.logged_debits.record_entry(&entry.transaction, state);
         }
         // A block whose transactions have all been executed has nothing to return.
-        settled.retain(|block| block.header != *header || entry_count < payload.transactions.len());
+        settled.retain(|settled| {
+            settled.block.header != *header || entry_count < payload.transactions.len()
+        });
+        self.has_new_notice |=
+            self.exhausted_senders.insert_notices(payload, self.arrivals.committed_at);
         self.settled_blocks.extend(settled);
         self.complete_barriers(&payload.barriers, now)
     }
@@ -113,9 +116,14 @@ impl Mempool {
         let Conditions { state, now, .. } = conditions;
         let settled = std::mem::take(&mut self.settled_blocks);
         self.return_items(settled, conditions);
+        self.budget.release_blocks(&self.proposed);
+        if std::mem::take(&mut self.has_new_notice) {
+            self.stream.requeue_exhausted(&self.exhausted_senders, now);
+        }
         self.stream.follow_state(state, now);
         let min_queued_at = self.arrivals.committed_at.saturating_sub(self.tuning.max_proposal_age);
-        self.queue.trim_lanes(state, min_queued_at);
+        self.queue.trim_lanes(state, &self.exhausted_senders, min_queued_at);
+        self.exhausted_senders.remove_older(min_queued_at);
         self.remove_completed_inclusion_requests(now);
         while let Some((_, sequence, transaction)) =
             self.unknown_senders.pop_front_if(|(index, ..)| self.barriers.is_complete(*index))
@@ -126,10 +134,9 @@ impl Mempool {
 
     /// Catches up with a state that skipped blocks, the last of which was `head`.
     pub fn record_snapshot(&mut self, head: (Epoch, Round), conditions: Conditions) {
+        self.stream.logged_debits.record_snapshot();
         self.stream.evict_all_invalid(conditions.state, conditions.now);
-        let settled = self
-            .proposed
-            .remove_blocks(|proposed| (proposed.header.epoch, proposed.header.round) <= head);
+        let settled = self.proposed.remove_blocks(|proposed| proposed.get_round() <= head);
         self.return_items(settled, conditions);
         // The skipped blocks may have had the outstanding barriers.
         self.barriers.request_barrier();

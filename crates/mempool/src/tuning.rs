@@ -72,6 +72,9 @@ pub struct FlowTuning {
     /// A block that arrived this long before a committed one is orphaned. A forged block may have a
     /// round that no commit passes for a whole term. A queued barrier of this age is dropped.
     pub max_proposal_age: Duration,
+    /// A payload gets its timestamp within a block interval and this margin after it was filled. With a
+    /// fee, a proposer omits what may expire by then.
+    pub proposal_margin_ms: u64,
     /// The number of items of each class in an inclusion request, which every validator then forwards.
     pub inclusion_request_length: usize,
     /// A validator may instead request the inclusion of its share of this many transfers, which is its quota for half
@@ -121,6 +124,7 @@ impl FlowTuning {
         max_redundant_bytes_per_second: 3e6,
         max_backlog_allowance: Duration::from_millis(1500),
         max_proposal_age: Duration::from_secs(3),
+        proposal_margin_ms: 100,
         inclusion_request_length: 4,
         total_inclusion_request_length: 4000,
         max_unstaked_inclusion_request_count: 256,

@@ -4,16 +4,16 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::time::Duration;
 
-use handoff_chain::{Refusal, Spending};
+use handoff_chain::{Cost, Refusal, Spending};
 use handoff_crypto::{SigningKey, hash_parts};
 use handoff_mempool::{
     Admission, Batch, Class, CommittedState, Conditions, FlowTuning, InclusionBound, Item,
     Lateness, Mempool, Purpose, Resolution, Route, Segment,
 };
 use handoff_types::{
-    Action, Amount, Barrier, Block, ChainId, HashedTransaction, Header, Nonce, Payload, Position,
-    PublicKey, Randomness, Round, SharedPayload, Transaction, TransactionBody, TransactionId,
-    VerifiedTransaction,
+    Action, Amount, Barrier, Block, ChainId, Epoch, HashedTransaction, Header, LogEntry, Nonce,
+    Outcome, Payload, Position, PublicKey, Randomness, Round, SharedPayload, Stake, Transaction,
+    TransactionBody, TransactionId, VerifiedTransaction,
 };
 
 const TUNING: FlowTuning = FlowTuning::DEFAULT;
@@ -31,6 +31,8 @@ const BOUND: InclusionBound = InclusionBound {
 const FUNDED: Conditions = Conditions {
     state: &State { is_funded: true },
     is_current: true,
+    time_ms: 0,
+    min_lifetime_ms: 125,
     max_expiry_ms: 100_000,
     max_clock_drift_ms: 2000,
     validator_count: VALIDATOR_COUNT,
@@ -96,7 +98,7 @@ fn build_block(round: u64, Segment { transactions, barriers, .. }: Segment) -> B
 }
 
 fn commit_block(mempool: &mut Mempool, block: &Block, conditions: Conditions) {
-    mempool.record_commit(block, std::iter::empty(), conditions.now);
+    mempool.record_commit(block, std::iter::empty(), conditions.state, conditions.now);
     mempool.follow_state(conditions);
 }
 
@@ -108,7 +110,7 @@ fn take_segment(mempool: &mut Mempool, now: Duration) -> Segment {
 
 fn propose_nonces(mempool: &mut Mempool) -> Vec<u64> {
     let mut payload = Payload::default();
-    mempool.fill_payload(&mut payload, TUNING.min_block_bytes, FUNDED.state);
+    mempool.fill_payload(&mut payload, TUNING.min_block_bytes, FUNDED);
     payload.transactions.iter().map(|transaction| transaction.body.nonce.0).collect()
 }
 
@@ -494,7 +496,7 @@ fn a_commit_drops_the_queued_barriers_that_no_origin_has_sent_recently() {
     mempool.enqueue_items(build_route(2, true), [items[1].clone()], Conditions { now, ..FUNDED });
     commit_block(&mut mempool, &build_block(1, Segment::default()), Conditions { now, ..FUNDED });
     let mut payload = Payload::default();
-    mempool.fill_payload(&mut payload, TUNING.min_block_bytes, FUNDED.state);
+    mempool.fill_payload(&mut payload, TUNING.min_block_bytes, FUNDED);
     assert_eq!(payload.barriers, barriers[1..]);
 }
 
@@ -510,8 +512,7 @@ fn new_unstaked_identities_get_a_limited_number_of_lanes() {
     let (mut barrier_count, mut transfer_count) = (0, 0);
     while mempool.has_payload() {
         let mut payload = Payload::default();
-        transfer_count +=
-            mempool.fill_payload(&mut payload, TUNING.min_block_bytes, FUNDED.state).len();
+        transfer_count += mempool.fill_payload(&mut payload, TUNING.min_block_bytes, FUNDED).len();
         barrier_count += payload.barriers.len();
     }
     assert_eq!((barrier_count, transfer_count), (4096, 1));
@@ -654,8 +655,13 @@ impl CommittedState for SingleFeeState {
         Ok(())
     }
 
-    fn get_spending(&self, _: &Transaction) -> Option<Spending> {
-        Some(Spending { max_debit: Amount(2), balance_after_fee: Amount(1) })
+    fn get_spending(&self, transaction: &Transaction) -> Option<Spending> {
+        let spending = Spending { max_debit: Amount(2), balance_after_fee: Amount(1) };
+        (!transaction.body.action.is_stake_change()).then_some(spending)
+    }
+
+    fn get_cost(&self, _: &Transaction) -> Option<Cost> {
+        Some(Cost { fee: Amount(1), max_fee: Amount(1), amount: Amount(1), recipient: None })
     }
 }
 
@@ -672,15 +678,158 @@ fn a_transfer_reserves_its_funds_once_and_until_it_is_resolved() {
     }
 }
 
-/// This is an open bug: `journal/bugs/unfunded-transfers-in-blocks.md` describes it.
+fn enqueue_with_fee(mempool: &mut Mempool, transactions: Vec<VerifiedTransaction>, now: Duration) {
+    let items = transactions.into_iter().map(|transaction| {
+        let is_change = transaction.get_transaction().body.action.is_stake_change();
+        (
+            if is_change { Class::StakeChange } else { Class::Transfer },
+            Item::Transaction(transaction),
+        )
+    });
+    mempool.enqueue_items(build_route(1, false), items, Conditions { now, ..SINGLE_FEE });
+}
+
+fn propose_block(mempool: &mut Mempool, round: u64, conditions: Conditions) -> Block {
+    let mut payload = Payload::default();
+    mempool.fill_payload(&mut payload, TUNING.min_block_bytes, conditions);
+    let header = Header { round: Round(round), ..Header::default() };
+    let block = Block { header, payload: payload.into() };
+    mempool.record_proposal(&block, conditions.now);
+    block
+}
+
+/// Commits `block`, of whose transactions the first `entry_count` get an entry.
+fn commit_entries(mempool: &mut Mempool, block: &Block, entry_count: usize, now: Duration) {
+    let ids = Vec::from_iter(block.payload.iter_ids(&ChainId::from_name("test")).take(entry_count));
+    let entries = Vec::from_iter(block.payload.transactions.iter().map(|transaction| LogEntry {
+        position: Position(0),
+        epoch: Epoch(0),
+        timestamp_ms: 0,
+        transaction: transaction.clone(),
+        outcome: Outcome::Transferred,
+    }));
+    mempool.record_commit(block, ids.iter().zip(&entries), SINGLE_FEE.state, now);
+    mempool.follow_state(Conditions { now, ..SINGLE_FEE });
+}
+
 #[test]
-#[should_panic(expected = "the block has transfers whose fees the sender cannot pay")]
 fn a_leader_proposes_only_those_transfers_of_a_peer_that_the_sender_can_pay_for() {
-    let (mut mempool, transfers) = (create_mempool(0), sign_transfers(1, 0..100));
-    let items = transfers.into_iter().map(|it| (Class::Transfer, Item::Transaction(it)));
-    mempool.enqueue_items(build_route(1, false), items, SINGLE_FEE);
-    let count = propose_nonces(&mut mempool).len();
+    let mut mempool = create_mempool(0);
+    enqueue_with_fee(&mut mempool, sign_transfers(1, 0..100), Duration::ZERO);
+    let count = propose_block(&mut mempool, 1, SINGLE_FEE).payload.transactions.len();
     assert_eq!(count, 1, "the block has transfers whose fees the sender cannot pay");
+    assert!(!mempool.has_payload());
+}
+
+#[test]
+fn a_debit_counts_until_its_block_is_executed_or_orphaned_whoever_proposed_it() {
+    let stake_change = sign_actions(1, 0..1, &Action::SetStake { stake: Stake(1) });
+    for (debit, is_own, is_orphaned) in [
+        (sign_transfers(1, 0..1), true, false),
+        (sign_transfers(1, 0..1), true, true),
+        (sign_transfers(1, 0..1), false, false),
+        (sign_transfers(1, 0..1), false, true),
+        (stake_change, false, false),
+    ] {
+        let (mut mempool, mut proposer) = (create_mempool(0), create_mempool(0));
+        let proposer = if is_own { &mut mempool } else { &mut proposer };
+        enqueue_with_fee(proposer, debit, Duration::ZERO);
+        let block = propose_block(proposer, 1, SINGLE_FEE);
+        mempool.record_proposal(&block, Duration::ZERO);
+        let counts = [2, 3].map(|round| {
+            let now = BOUND.block_interval * round;
+            enqueue_with_fee(&mut mempool, sign_transfers(1, 10..20), now);
+            let count = propose_block(&mut mempool, round.into(), Conditions { now, ..SINGLE_FEE })
+                .payload
+                .transactions
+                .len();
+            match is_orphaned {
+                true => mempool.follow_branch(&[], Conditions { now, ..SINGLE_FEE }),
+                false => commit_entries(&mut mempool, &block, 1, now),
+            }
+            count
+        });
+        assert_eq!(counts, [0, 1], "is_own {is_own}, is_orphaned {is_orphaned}");
+    }
+}
+
+/// This is the remainder that the README's assumptions name.
+#[test]
+fn only_stake_changes_and_expiries_within_the_clock_margin_are_proposed_unpaid() {
+    let transfers = sign_transfers(1, 0..100);
+    for (transactions, time_ms, max_expiry_ms, expected_count) in [
+        (sign_actions(1, 0..100, &Action::Leave {}), 0, 100_000, 16),
+        (transfers.clone(), 0, 61_999, 100),
+        (transfers.clone(), 0, 62_000, 1),
+        (transfers.clone(), 59_874, 100_000, 1),
+        (transfers, 59_875, 100_000, 0),
+    ] {
+        let mut mempool = create_mempool(0);
+        enqueue_with_fee(&mut mempool, transactions, Duration::ZERO);
+        let block =
+            propose_block(&mut mempool, 1, Conditions { time_ms, max_expiry_ms, ..SINGLE_FEE });
+        assert_eq!(block.payload.transactions.len(), expected_count, "{time_ms}, {max_expiry_ms}");
+    }
+}
+
+/// Returns a block with one transfer of sender 1, and the notice that its others were dropped.
+fn build_notice_block() -> Block {
+    let mut leader = create_mempool(0);
+    enqueue_with_fee(&mut leader, sign_transfers(1, 100..102), Duration::ZERO);
+    propose_block(&mut leader, 1, SINGLE_FEE)
+}
+
+/// Sends a transfer of sender 1, and commits `block`. Returns whether the origin sends the transfer again
+/// at once, and the number of blocks after which it complains about a leader that never proposes it.
+fn observe_omission(block: &Block, entry_count: usize) -> (bool, Option<u32>) {
+    let mut origin = create_mempool(100);
+    origin.submit_transactions(sign_transfers(1, 0..1), SINGLE_FEE);
+    assert_eq!(origin.take_sendable(SINGLE_FEE).0.len(), 1);
+    let mut is_requeued = None;
+    let complaint_round = (1..100).find(|round| {
+        let conditions = Conditions { now: BOUND.block_interval * *round, ..SINGLE_FEE };
+        let empty_block = build_block((*round).into(), Segment::default());
+        commit_entries(
+            &mut origin,
+            if *round == 1 { block } else { &empty_block },
+            entry_count,
+            conditions.now,
+        );
+        is_requeued.get_or_insert(!origin.take_sendable(conditions).0.is_empty());
+        origin.check_inclusion(BOUND, conditions).lateness > Lateness::Timely
+    });
+    (is_requeued.expect("a block has committed"), complaint_round)
+}
+
+#[test]
+fn only_a_new_log_entry_of_its_sender_excuses_the_omission_of_a_transfer_and_only_once() {
+    let (_, baseline) = observe_omission(&build_block(1, Segment::default()), 0);
+    let (baseline, block) = (baseline.expect("the origin complains"), build_notice_block());
+    // A leader that replays an old transfer, or invents a notice, gains no time.
+    assert_eq!(observe_omission(&block, 0), (false, Some(baseline)));
+    assert_eq!(observe_omission(&block, 1), (true, Some(baseline + 1)));
+    let without_notice = build_block(1, block.payload.transactions.clone().into());
+    let (is_requeued, round) = observe_omission(&without_notice, 1);
+    assert!(
+        !is_requeued && round.is_some_and(|round| (baseline + 2..2 * baseline).contains(&round)),
+        "{round:?}"
+    );
+}
+
+#[test]
+fn a_standby_drops_what_a_notice_names_and_a_peer_cannot_forge_one() {
+    let block = build_notice_block();
+    let mut standby = create_mempool(0);
+    enqueue_with_fee(&mut standby, sign_transfers(1, 0..10), Duration::ZERO);
+    commit_entries(&mut standby, &block, 1, BOUND.block_interval);
+    assert!(!standby.has_payload());
+
+    let mut leader = create_mempool(0);
+    let segment = Segment { barriers: block.payload.barriers.clone(), ..Segment::default() };
+    leader.receive_segment(build_route(1, true), segment, FUNDED);
+    verify_unverified_queue(&mut leader);
+    let forged_block = propose_block(&mut leader, 1, SINGLE_FEE);
+    assert_eq!(forged_block.payload.barriers, block.payload.barriers[1..]);
 }
 
 #[test]

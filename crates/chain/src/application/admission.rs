@@ -1,6 +1,6 @@
 //! What a node asks an application about transactions outside of their execution.
 
-use handoff_types::{Amount, LogEntry, TransactionBody};
+use handoff_types::{AccountId, Amount, LogEntry, TransactionBody};
 
 use crate::ExecutionContext;
 
@@ -13,6 +13,12 @@ pub trait Admission {
         _context: &ExecutionContext,
         _body: &TransactionBody,
     ) -> Option<Spending> {
+        None
+    }
+
+    /// Lets a proposer omit the transactions whose fees may be unpaid. It reads no account, and must cover
+    /// every transaction that can lower its sender's balance. `None` means that the chain has no fee.
+    fn get_cost(&self, _context: &ExecutionContext, _body: &TransactionBody) -> Option<Cost> {
         None
     }
 
@@ -35,4 +41,22 @@ pub struct Spending {
     pub max_debit: Amount,
     /// If earlier transactions debit more than this, the sender cannot pay the fee.
     pub balance_after_fee: Amount,
+}
+
+/// What a transaction may move in any state with the present parameters.
+#[derive(Clone, Copy, Debug)]
+pub struct Cost {
+    /// What it pays if it is rejected.
+    pub fee: Amount,
+    pub max_fee: Amount,
+    /// The most that it debits besides its fee. A transfer is rejected if the balance is lower.
+    pub amount: Amount,
+    /// The account to which a transfer credits `amount`.
+    pub recipient: Option<AccountId>,
+}
+
+impl Cost {
+    pub fn compute_max_debit(&self) -> u128 {
+        self.amount.0.saturating_add(self.max_fee.0)
+    }
 }

@@ -8,7 +8,7 @@ mod validators;
 
 use std::any::Any;
 
-pub use admission::{Admission, Spending};
+pub use admission::{Admission, Cost, Spending};
 pub(crate) use execution::check_transaction;
 pub use execution::{Execution, ExecutionContext, Refusal};
 use handoff_types::{Genesis, GenesisError};

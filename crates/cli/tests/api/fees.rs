@@ -1,19 +1,24 @@
 //! A chain with a fee: every entry is paid for, and previews and the history show the fee.
 
+use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use handoff_client::get_unix_time_ms;
 use handoff_crypto::SigningKey;
 use handoff_devnet::OWNER_KEY_FILE;
+use handoff_storage::{OsDisk, Storage};
 use handoff_types::{
-    AccountId, Action, Amount, ChainId, Nonce, Parameters, Position, Transaction, TransactionBody,
+    AccountId, Action, Amount, ChainId, Height, Nonce, Parameters, Position, Transaction,
+    TransactionBody,
 };
 use tokio::task::JoinSet;
 
 use crate::cluster::{CHAIN_NAME, Cluster, KEYS, retry_request, wait_until};
 use crate::command::{assert_failure, build_command, run_command};
 use crate::governance::{pass_proposal, run_as_owner};
+use crate::recovery::{kill_nodes, start_nodes};
 
 const FEE: Amount = Amount(1000);
 
@@ -178,5 +183,48 @@ async fn previews_payments_and_entries_show_the_account_fee() -> Result<()> {
     fees.sort();
     assert_eq!(fees, [3, 3, 1000, 1000, 1000].map(|fee| Some(Amount(fee))));
     assert_eq!((fetch_balance(Some(0)).await?, fetch_balance(None).await?), (opening_balance, 0));
+    Ok(())
+}
+
+/// Each sender has the fees of 200 transfers, and gives every node transfers that take its whole balance.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sender_that_spends_its_balance_on_every_node_pays_for_what_blocks_hold() -> Result<()> {
+    let (cluster, funded_key) = (start_cluster().await?, KEYS.derive_load_key(0));
+    let balance = 200 * (1 + FEE.0);
+    for seed in 10..20 {
+        let key = SigningKey::from_seed(&[seed; 32]);
+        let funding = sign_action(&funded_key, 0, &build_transfer(&key, Amount(balance)));
+        cluster.client.submit_transaction(&funding).await?;
+        let mut submissions = JoinSet::new();
+        for (node, index) in cluster.client.get_nodes().iter().cloned().zip(0..) {
+            let (amount, count) = if index == 0 { (balance - FEE.0, 1) } else { (1, 200) };
+            let action = build_transfer(&funded_key, Amount(amount));
+            let batch = Vec::from_iter(
+                (0..count).map(|nonce| sign_action(&key, 200 * index + nonce, &action)),
+            );
+            submissions.spawn(async move { node.submit_batch(batch).await.is_ok() });
+        }
+        submissions.join_all().await;
+    }
+    kill_nodes(&cluster.nodes).await?;
+    let (storage, _) =
+        Storage::open(Arc::new(OsDisk::open(cluster.nodes[0].directory.join("data"))?))?;
+    let (mut height, mut ids, chain_id) =
+        (Height(1), HashSet::new(), ChainId::from_name(CHAIN_NAME));
+    while let Some(page) = storage.journal.read_committed(height, 1 << 20)? {
+        ids.extend(page.blocks.iter().flat_map(|block| block.payload.iter_ids(&chain_id)));
+        height.0 += page.blocks.len() as u64;
+    }
+    drop(storage);
+    start_nodes(&cluster.nodes).await?;
+    let node = cluster.get_node(0);
+    let log_size =
+        retry_request(async || node.get_account(&AccountId::default()).await).await?.log_size;
+    println!("blocks hold {} transfers, and the log {log_size}", ids.len());
+    assert!(
+        (10..=log_size).contains(&(ids.len() as u64)),
+        "blocks hold {} transfers, and the log {log_size}",
+        ids.len()
+    );
     Ok(())
 }

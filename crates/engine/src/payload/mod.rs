@@ -14,7 +14,7 @@ mod update;
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_chain::{ChainReader, Refusal, Spending};
+use handoff_chain::{ChainReader, Cost, Refusal, Spending};
 use handoff_consensus::MAX_CLOCK_DRIFT_MS;
 use handoff_dissemination::compress_payload;
 use handoff_mempool::{CommittedState, Conditions, FlowTuning, Mempool};
@@ -74,6 +74,10 @@ impl CommittedState for ChainState<'_> {
         self.0.get_spending(transaction)
     }
 
+    fn get_cost(&self, transaction: &Transaction) -> Option<Cost> {
+        self.0.get_cost(transaction)
+    }
+
     fn predict_rejection(&self, transaction: &Transaction) -> bool {
         self.0.predict_rejection(transaction)
     }
@@ -113,14 +117,15 @@ impl PayloadActor {
         operation: impl FnOnce(&mut Mempool, Conditions) -> T,
     ) -> T {
         // The head may be older than it seems: the process may just have been resumed.
-        let latest_time_ms =
-            self.chain.get_head().timestamp_ms.max(now.wall_ms) + MAX_CLOCK_DRIFT_MS;
-        let state = self.chain.get_view();
+        let time_ms = self.chain.get_head().timestamp_ms.max(now.wall_ms);
+        let (state, parameters) = (self.chain.get_view(), self.chain.get_parameters());
         let is_staked = |key| state.iter_sets().any(|set| set.find_identity(key).is_some());
         let conditions = Conditions {
             state: &ChainState(&self.chain),
             is_current: self.view.admits_transactions,
-            max_expiry_ms: latest_time_ms + self.chain.get_parameters().max_expiry_ms,
+            time_ms,
+            min_lifetime_ms: parameters.block_interval_ms + self.mempool.tuning.proposal_margin_ms,
+            max_expiry_ms: time_ms + MAX_CLOCK_DRIFT_MS + parameters.max_expiry_ms,
             max_clock_drift_ms: MAX_CLOCK_DRIFT_MS,
             validator_count: state.get_validators().get_members().len(),
             is_staked: self.view.own_identities.iter().any(is_staked),
@@ -167,7 +172,7 @@ impl PayloadActor {
                 command.send_to(&self.view.targets.proposers, host);
             }
             ReplicaEvent::PayloadRequested { max_bytes } => {
-                let built = self.build_payload(max_bytes);
+                let built = self.build_payload(max_bytes, now);
                 host.post(ReplicaInput::Payload(PayloadEvent::Built(built)));
             }
         }
@@ -178,8 +183,9 @@ impl PayloadActor {
         let mut last_read_id = None;
         for BlockOutcome { block, executed, .. } in outcomes {
             let entries = executed.ids.iter().zip(&executed.entries);
-            last_read_id =
-                last_read_id.max(self.mempool.record_commit(block, entries, now.monotonic));
+            let read_id =
+                self.mempool.record_commit(block, entries, &ChainState(&self.chain), now.monotonic);
+            last_read_id = last_read_id.max(read_id);
         }
         if outcomes.is_empty() {
             let head = (state.get_epoch(), self.chain.get_head().round);
@@ -196,9 +202,11 @@ impl PayloadActor {
         self.mempool.unverified_queue.retain_allowances(|peer| host.is_connected(peer));
     }
 
-    fn build_payload(&mut self, max_bytes: usize) -> BuiltPayload {
+    fn build_payload(&mut self, max_bytes: usize, now: Time) -> BuiltPayload {
         let mut payload = Payload::default();
-        let digests = self.mempool.fill_payload(&mut payload, max_bytes, &ChainState(&self.chain));
+        let digests = self.use_mempool(now, |mempool, conditions| {
+            mempool.fill_payload(&mut payload, max_bytes, conditions)
+        });
         let payload =
             SharedPayload::with_digests(payload, self.chain.get_view().session.chain_id, digests);
         // The replica then finds the hash computed, and proposes sooner.
