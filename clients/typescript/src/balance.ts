@@ -11,6 +11,7 @@ import {
   encodeInteger,
   hashTagged,
 } from "./encoding.js";
+import { ACCOUNT_FEE_MARKER } from "./proposal.js";
 import { VerificationError } from "./errors.js";
 import { type SignedMessage, decodeCheckpoint } from "./statement.js";
 import { type TrustedState, verifyCheckpoint } from "./verifier.js";
@@ -47,8 +48,12 @@ function decodeTableHashes(manifest: Hex): Hex[] {
   return Reader.decode("the manifest", manifest, (reader) => {
     const version = reader.readNumber(4);
     reader.readBytes(32); // genesis_hash
-    const hasExtension = reader.readInteger(8) === 0n;
-    reader.readBytes(hasExtension ? 94 : 68); // The rest of the parameters.
+    if (reader.readInteger(8) === 0n) {
+      reader.readBytes(16 + 1); // transaction_fee, requires_join_approval
+      if (reader.readNumber(1) === ACCOUNT_FEE_MARKER) reader.readBytes(16 + 1); // account_fee, has_stake_limits
+      reader.readBytes(8); // epoch_duration_ms
+    }
+    reader.readBytes(68); // The rest of the parameters.
     reader.readBytes(56 + 8); // head, log_size
     reader.readBytes(32 * reader.readNumber(4)); // peaks
     reader.readBytes(32 + 8); // freeze_block_hash, queue_offset

@@ -50,7 +50,7 @@ const CHANGE_FIELDS = [
 ] as const;
 
 /** Precedes an `account_fee`, which is encoded before `has_stake_limits` only if it is present. */
-const ACCOUNT_FEE_MARKER = 2;
+export const ACCOUNT_FEE_MARKER = 2;
 
 export function encodeAccountFee(fee: string | undefined): Uint8Array[] {
   return fee === undefined
