@@ -143,6 +143,11 @@ impl Snapshot {
         self.application.get_spending(&self.get_context(), &transaction.body)
     }
 
+    /// See [`crate::Admission::prefetch_spendings`].
+    pub fn prefetch_spendings(&self, transactions: &[Transaction]) {
+        self.application.prefetch_spendings(&self.get_context(), transactions);
+    }
+
     /// See [`crate::Admission::get_cost`].
     pub fn get_cost(&self, transaction: &Transaction) -> Option<Cost> {
         self.application.get_cost(&self.get_context(), &transaction.body)

@@ -84,6 +84,12 @@ impl Accounts {
             .visit_items(indices, |item_index, row| _ = self.cache.insert_row((item_index, *row)));
     }
 
+    /// Loads `accounts` into the CPU caches, with overlapping memory accesses.
+    pub fn touch_accounts<'a>(&self, accounts: impl Iterator<Item = &'a AccountId>) {
+        let indices = self.index.read().list_candidates(accounts.map(|account| &account.0));
+        self.balances.visit_items(indices, |_, row| _ = std::hint::black_box(*row));
+    }
+
     pub fn flush_cache(&mut self) {
         let rows = std::mem::take(&mut self.cache).into_rows();
         if !rows.is_empty() {

@@ -170,6 +170,18 @@ impl Admission for Ledger {
         Some(Spending { max_debit: Amount(paid_amount + fee), balance_after_fee })
     }
 
+    fn prefetch_spendings(&self, context: &ExecutionContext, transactions: &[Transaction]) {
+        let has_account_fee = self.find_account_fee(context).is_some();
+        let accounts =
+            transactions.iter().flat_map(|Transaction { body, .. }| match &body.action {
+                Action::Transfer { recipient, .. } => {
+                    [Some(&body.sender), has_account_fee.then_some(recipient)]
+                }
+                _ => [None, None],
+            });
+        self.accounts.touch_accounts(accounts.flatten());
+    }
+
     fn get_cost(&self, context: &ExecutionContext, body: &TransactionBody) -> Option<Cost> {
         let fee = Some(context.parameters.transaction_fee).filter(|fee| fee.0 > 0)?;
         let cost = Cost { fee, max_fee: fee, amount: Amount(0), recipient: None };

@@ -6,12 +6,16 @@
 use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
-use handoff_chain::{Cost, Refusal, Spending};
-use handoff_types::{Amount, Block, ChainId, Hash, Header, Transaction, TransactionId};
+use handoff_chain::{Refusal, Spending};
+use handoff_types::{Amount, Block, ChainId, Hash, Header, Transaction, get_encoded_size};
 
-use crate::notices::AccountPrefix;
+use crate::Conditions;
+use crate::notices::{AccountPrefix, NOTICE_BYTES};
 use crate::proposed::ProposedBlocks;
-use crate::{Conditions, Item};
+
+/// The state of this many transactions fits the L1 cache. A full payload has unused room for at most
+/// this many omitted ones.
+const CHECK_BATCH_LENGTH: usize = 64;
 
 /// An amount for each account. No amount is 0.
 #[derive(Default)]
@@ -40,39 +44,56 @@ impl Sums {
     }
 }
 
-/// What one transfer has added to the sums.
+/// What one transaction may move.
 struct Reservation {
     debit: (AccountPrefix, u128),
     credit: (AccountPrefix, u128),
 }
 
-/// Why a proposer omits a transfer.
-pub(crate) enum Omission {
+/// The reservations of one payload.
+#[derive(Default)]
+struct Reservations {
+    items: Vec<Reservation>,
+    /// The credits of this many items are in [`FeeBudget::credits`].
+    summed_credit_count: usize,
+}
+
+impl Reservations {
+    fn sum_credits(&mut self, credits: &mut Sums) {
+        for Reservation { credit, .. } in &mut self.items[self.summed_credit_count..] {
+            *credit = credits.add_amount(credit.0, credit.1);
+        }
+        self.summed_credit_count = self.items.len();
+    }
+}
+
+/// Why a proposer omits a transaction.
+enum Omission {
     /// The debits before it may leave its sender without the fee.
-    SenderExhausted(AccountPrefix),
-    /// Execution would skip it for another reason.
+    SenderExhausted,
+    /// Execution may skip it for another reason.
     Invalid,
 }
 
 #[derive(Default)]
 pub(crate) struct FeeBudget {
-    /// The most that the counted transfers debit from each account.
+    /// The most that the counted transactions debit from each account.
     debits: Sums,
-    /// The most that they credit to each account.
+    /// The most that they credit to each account. Only an overdraft needs it, and brings it up to date.
     credits: Sums,
-    counted_blocks: Vec<(Header, Vec<Reservation>)>,
+    counted_blocks: Vec<(Header, Reservations)>,
     /// The reservations of the payload that is being filled, or that was filled last.
-    reservations: Vec<Reservation>,
-    /// The digests of that payload's transactions, by which its block is recognized.
-    pub filled_digests: Vec<Hash>,
+    reservations: Reservations,
+    /// The digests of that payload's checked transactions, by which its block is recognized.
+    checked_digests: Vec<Hash>,
 }
 
 impl FeeBudget {
-    fn release_reservations(&mut self, reservations: Vec<Reservation>) {
-        for Reservation { debit, credit } in reservations {
-            self.debits.subtract_amount(debit);
-            self.credits.subtract_amount(credit);
-        }
+    fn release_reservations(&mut self, Reservations { items, summed_credit_count }: Reservations) {
+        items.iter().for_each(|item| self.debits.subtract_amount(item.debit));
+        items[..summed_credit_count]
+            .iter()
+            .for_each(|item| self.credits.subtract_amount(item.credit));
     }
 
     /// Stops counting the blocks that have been executed or orphaned.
@@ -84,7 +105,7 @@ impl FeeBudget {
     }
 
     /// Counts exactly the `proposed` blocks, before a payload that extends them is filled. Only the
-    /// blocks of other proposers need a pass over their transfers.
+    /// blocks of other proposers need a pass over their transactions.
     pub fn begin_payload(
         &mut self,
         proposed: &ProposedBlocks,
@@ -96,33 +117,94 @@ impl FeeBudget {
             |block: &Block| self.counted_blocks.iter().any(|(header, _)| *header == block.header);
         let mut blocks = Vec::from_iter(proposed.iter_blocks().filter(|block| !is_counted(block)));
         let reservations = std::mem::take(&mut self.reservations);
-        let is_own = |block: &&Block| block.payload.get_digests(chain_id) == self.filled_digests;
+        let is_own = |block: &&Block| block.payload.get_digests(chain_id) == self.checked_digests;
         match blocks.iter().position(is_own).map(|index| blocks.remove(index)) {
             Some(block) => self.counted_blocks.push((block.header.clone(), reservations)),
             None => self.release_reservations(reservations),
         }
+        self.checked_digests.clear();
         blocks.sort_by_key(|block| (block.header.epoch, block.header.round));
         for Block { header, payload } in blocks {
-            for (transaction, id) in payload.transactions.iter().zip(payload.iter_ids(chain_id)) {
-                if id.get_expiry_ms() > header.timestamp_ms
-                    && let Some(cost) = conditions.state.get_cost(transaction)
-                {
-                    _ = self.reserve_cost(transaction, &id, cost, conditions);
-                }
+            let digests = payload.get_digests(chain_id).chunks(CHECK_BATCH_LENGTH);
+            for (transactions, digests) in
+                payload.transactions.chunks(CHECK_BATCH_LENGTH).zip(digests)
+            {
+                self.reserve_batch(transactions, digests, header.timestamp_ms, conditions);
             }
             self.counted_blocks.push((header.clone(), std::mem::take(&mut self.reservations)));
         }
     }
 
-    /// Counts the next item of the payload that is being filled, unless the payload must omit it.
-    pub fn add_item(&mut self, item: &Item, conditions: Conditions) -> Result<(), Omission> {
-        let Item::Transaction(verified) = item else { return Ok(()) };
-        let transaction = verified.get_transaction();
-        let Some(cost) = conditions.state.get_cost(transaction) else { return Ok(()) };
-        if transaction.body.expires_at_ms <= conditions.time_ms + conditions.min_lifetime_ms {
-            return Err(Omission::Invalid);
+    /// Whether a payload with `transaction_count` transactions has a whole batch of unchecked ones.
+    pub fn is_check_due(&self, transaction_count: usize) -> bool {
+        transaction_count >= self.checked_digests.len() + CHECK_BATCH_LENGTH
+    }
+
+    /// Counts the transactions of the payload that have been added since the last call, and removes
+    /// those whose fees may be unpaid. Returns the bytes that this frees, after those for the notices of
+    /// the senders that it adds to `exhausted_senders`.
+    pub fn remove_unpaid(
+        &mut self,
+        (transactions, digests): (&mut Vec<Transaction>, &mut Vec<Hash>),
+        exhausted_senders: &mut Vec<AccountPrefix>,
+        conditions: Conditions,
+    ) -> usize {
+        let (start, time_ms) =
+            (self.checked_digests.len(), conditions.time_ms + conditions.min_lifetime_ms);
+        let omissions =
+            self.reserve_batch(&transactions[start..], &digests[start..], time_ms, conditions);
+        let mut freed_bytes = 0;
+        for (index, omission) in omissions.into_iter().rev() {
+            digests.remove(start + index);
+            let transaction = transactions.remove(start + index);
+            freed_bytes += get_encoded_size(&transaction) - NOTICE_BYTES;
+            if let Omission::SenderExhausted = omission {
+                exhausted_senders.push((&transaction.body.sender).into());
+            }
         }
-        self.reserve_cost(transaction, &verified.get_id(), cost, conditions)
+        self.checked_digests.extend_from_slice(&digests[start..]);
+        freed_bytes
+    }
+
+    /// Counts `transactions` for a block at `time_ms`, and returns the indices of the omitted ones.
+    /// Each step is a pass over the batch, so that its cache misses overlap.
+    fn reserve_batch(
+        &mut self,
+        transactions: &[Transaction],
+        digests: &[Hash],
+        time_ms: u64,
+        conditions: Conditions,
+    ) -> Vec<(usize, Omission)> {
+        let state = conditions.state;
+        if transactions.first().is_none_or(|transaction| state.get_cost(transaction).is_none()) {
+            return Vec::new();
+        }
+        state.prefetch_spendings(transactions);
+        let are_executable = Vec::from_iter(transactions.iter().zip(digests).map(
+            |(Transaction { body, .. }, digest)| {
+                body.expires_at_ms > time_ms
+                    && state.find_position(&body.build_id(digest)).is_none()
+            },
+        ));
+        for Transaction { body, .. } in transactions {
+            std::hint::black_box(self.debits.get_sum((&body.sender).into()));
+        }
+        let results =
+            transactions.iter().zip(are_executable).map(|(transaction, is_executable)| {
+                match is_executable {
+                    true => self.reserve_cost(transaction, conditions),
+                    false => Err(Omission::Invalid),
+                }
+            });
+        results.enumerate().filter_map(|(index, result)| Some((index, result.err()?))).collect()
+    }
+
+    fn compute_credit(&mut self, account: AccountPrefix) -> u128 {
+        let blocks = self.counted_blocks.iter_mut().map(|(_, reservations)| reservations);
+        for reservations in blocks.chain([&mut self.reservations]) {
+            reservations.sum_credits(&mut self.credits);
+        }
+        self.credits.get_sum(account)
     }
 
     /// Counts `transaction` after the earlier ones, unless its fee may be unpaid. Whatever it counts must
@@ -130,25 +212,26 @@ impl FeeBudget {
     fn reserve_cost(
         &mut self,
         transaction: &Transaction,
-        id: &TransactionId,
-        cost: Cost,
         conditions: Conditions,
     ) -> Result<(), Omission> {
         let (state, sender) = (conditions.state, AccountPrefix::from(&transaction.body.sender));
-        match state.check_transaction(transaction) {
-            Ok(()) if state.find_position(id).is_none() => {}
-            Err(Refusal::UnpaidFee { .. }) => return Err(Omission::SenderExhausted(sender)),
-            _ => return Err(Omission::Invalid),
+        let Some(cost) = state.get_cost(transaction) else { return Ok(()) };
+        let spending = state.get_spending(transaction);
+        if spending.is_none_or(|spending| spending.balance_after_fee.0 == 0) {
+            state.check_transaction(transaction).map_err(|refusal| match refusal {
+                Refusal::UnpaidFee { .. } => Omission::SenderExhausted,
+                _ => Omission::Invalid,
+            })?;
         }
-        let (debit, credit) = match state.get_spending(transaction) {
+        let (debit, credit) = match spending {
             // A stake change may be free, and a block has few of them.
             None => (cost.compute_max_debit(), 0),
             Some(Spending { max_debit, balance_after_fee: Amount(spendable) }) => {
                 if self.debits.get_sum(sender) > spendable {
-                    return Err(Omission::SenderExhausted(sender));
+                    return Err(Omission::SenderExhausted);
                 } else if max_debit > cost.fee {
                     (max_debit.0, cost.amount.0)
-                } else if cost.amount.0 <= spendable.saturating_add(self.credits.get_sum(sender)) {
+                } else if cost.amount.0 <= spendable.saturating_add(self.compute_credit(sender)) {
                     // The committed state would reject the transfer, but the counted ones may change that.
                     (cost.compute_max_debit(), cost.amount.0)
                 } else {
@@ -157,13 +240,11 @@ impl FeeBudget {
             }
         };
         // Only a validator's stream has such an expiry, and it would complain about an omission.
-        if !conditions.is_expiry_too_late(id.get_expiry_ms()) {
-            self.reservations.push(Reservation {
-                debit: self.debits.add_amount(sender, debit),
-                credit: self
-                    .credits
-                    .add_amount((&cost.recipient.unwrap_or_default()).into(), credit),
-            });
+        if !conditions.is_expiry_too_late(transaction.body.expires_at_ms) {
+            let credit = ((&cost.recipient.unwrap_or_default()).into(), credit);
+            self.reservations
+                .items
+                .push(Reservation { debit: self.debits.add_amount(sender, debit), credit });
         }
         Ok(())
     }

@@ -102,6 +102,9 @@ pub trait CommittedState {
         None
     }
 
+    /// See [`handoff_chain::Admission::prefetch_spendings`].
+    fn prefetch_spendings(&self, _transactions: &[Transaction]) {}
+
     /// See [`handoff_chain::Admission::get_cost`].
     fn get_cost(&self, _transaction: &Transaction) -> Option<Cost> {
         None

@@ -19,7 +19,7 @@ pub(crate) const NOTICE_SEPARATOR: Barrier = Barrier([0xff; 16]);
 pub(crate) const NOTICE_BYTES: usize = 2 * size_of::<Barrier>();
 
 /// The first half of an account id. Two senders share one only after a search of 2^64 keys.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct AccountPrefix(u128);
 
 impl From<&AccountId> for AccountPrefix {
@@ -29,7 +29,9 @@ impl From<&AccountId> for AccountPrefix {
 }
 
 /// Appends as many notices as the limit on barriers allows. The caller has reserved their bytes.
-pub(crate) fn append_notices(payload: &mut Payload, senders: Vec<AccountPrefix>) {
+pub(crate) fn append_notices(payload: &mut Payload, mut senders: Vec<AccountPrefix>) {
+    senders.sort_unstable();
+    senders.dedup();
     if !senders.is_empty() {
         payload.barriers.push(NOTICE_SEPARATOR);
         payload.barriers.extend(senders.iter().map(|sender| Barrier(sender.0.to_le_bytes())));

@@ -12,9 +12,9 @@ use handoff_types::limits::{
 };
 use handoff_types::{Barrier, Hash, Payload, get_encoded_size};
 
-use crate::budget::{FeeBudget, Omission};
+use crate::budget::FeeBudget;
 use crate::fair_queue::{Capacity, FairQueue};
-use crate::notices::{ExhaustedSenders, NOTICE_BYTES, append_notices};
+use crate::notices::{ExhaustedSenders, append_notices};
 use crate::proposed::ProposedBlocks;
 use crate::{Class, CommittedState, Conditions, FlowTuning, Item, LaneId};
 
@@ -147,14 +147,6 @@ impl ProposalQueue {
                     {
                         continue;
                     }
-                    if let Err(omission) = budget.add_item(&item, conditions) {
-                        if let Omission::SenderExhausted(sender) = omission {
-                            exhausted_senders.insert_sender(sender, conditions.now);
-                            notices.push(sender);
-                            free_bytes -= NOTICE_BYTES;
-                        }
-                        continue;
-                    }
                     used_bytes += item.compute_weight(&self.tuning);
                     free_bytes -= count_encoded_bytes(&item);
                     free_proof_count -= count_key_proofs(&item);
@@ -165,10 +157,16 @@ impl ProposalQueue {
                             payload.transactions.push(transaction.into_transaction());
                         }
                     }
+                    if budget.is_check_due(digests.len()) {
+                        let lists = (&mut payload.transactions, &mut digests);
+                        free_bytes += budget.remove_unpaid(lists, &mut notices, conditions);
+                    }
                 }
                 has_capacity
             });
         }
+        budget.remove_unpaid((&mut payload.transactions, &mut digests), &mut notices, conditions);
+        notices.iter().for_each(|sender| exhausted_senders.insert_sender(*sender, conditions.now));
         append_notices(payload, notices);
         // The limits on stored payloads count encoded bytes, and not spare capacity.
         payload.transactions.shrink_to_fit();

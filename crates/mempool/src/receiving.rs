@@ -180,8 +180,6 @@ impl Mempool {
             exhausted_senders: &mut self.exhausted_senders,
             committed_at: self.arrivals.committed_at,
         };
-        let digests = self.queue.fill_payload(payload, max_bytes, blocks, conditions);
-        self.budget.filled_digests.clone_from(&digests);
-        digests
+        self.queue.fill_payload(payload, max_bytes, blocks, conditions)
     }
 }

@@ -1,6 +1,6 @@
 //! What a node asks an application about transactions outside of their execution.
 
-use handoff_types::{AccountId, Amount, LogEntry, TransactionBody};
+use handoff_types::{AccountId, Amount, LogEntry, Transaction, TransactionBody};
 
 use crate::ExecutionContext;
 
@@ -15,6 +15,9 @@ pub trait Admission {
     ) -> Option<Spending> {
         None
     }
+
+    /// May load what [`Admission::get_spending`] will read for `transactions` into the CPU caches.
+    fn prefetch_spendings(&self, _context: &ExecutionContext, _transactions: &[Transaction]) {}
 
     /// Lets a proposer omit the transactions whose fees may be unpaid. It reads no account, and must cover
     /// every transaction that can lower its sender's balance. `None` means that the chain has no fee.

@@ -74,6 +74,10 @@ impl CommittedState for ChainState<'_> {
         self.0.get_spending(transaction)
     }
 
+    fn prefetch_spendings(&self, transactions: &[Transaction]) {
+        self.0.prefetch_spendings(transactions);
+    }
+
     fn get_cost(&self, transaction: &Transaction) -> Option<Cost> {
         self.0.get_cost(transaction)
     }
