@@ -3,6 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use handoff_chain::Chain;
+use handoff_dissemination::compress_payload;
 use handoff_ledger::Ledger;
 use handoff_storage::{History, JournalRecord, LogPage, MemoryDisk, PageError, Storage};
 use handoff_types::{ChainHead, Hash, Height, Position, decode, encode, merkle};
@@ -21,7 +22,14 @@ static DISK: LazyLock<MemoryDisk> = LazyLock::new(|| {
     for (block, executed) in &CHAIN.history {
         let ChainHead { height, block_hash, .. } = executed.head;
         let commit = JournalRecord::Commit { height, block_hash, proof: Default::default() };
-        storage.journal.append(&JournalRecord::Block(block.clone())).unwrap();
+        let mut block = block.clone();
+        if height.0.is_multiple_of(2) {
+            // The edit gives the block a payload of its own.
+            let compressed =
+                block.payload.edit_payload(|payload| compress_payload(&encode(payload)));
+            block.payload.attach_compressed(&compressed);
+        }
+        storage.journal.append(&JournalRecord::Block(block)).unwrap();
         storage.journal.append(&commit).unwrap();
         storage.journal.sync().unwrap();
         storage.history.append(&executed.entries, &executed.ids, &executed.leaf_hashes).unwrap();

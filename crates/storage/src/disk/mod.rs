@@ -47,7 +47,8 @@ pub trait Disk: Send + Sync {
         None
     }
 
-    /// The size after which the journal and the history start a new file, at the latest.
+    /// The size after which the journal and the history start a new file, at the latest. A journal
+    /// segment that begins with large blocks may be four times as long.
     fn get_segment_bytes(&self) -> u64;
 
     /// The number of segments after which the history starts a new directory.

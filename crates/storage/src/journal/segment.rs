@@ -27,6 +27,10 @@ const SYNCED_MARKER: u8 = 0xfe;
 /// Also proves that the next segment was durable.
 const SEALED_MARKER: u8 = 0xff;
 const MARKER_BYTES: usize = FRAME_OVERHEAD + 1;
+/// A new segment repeats the uncommitted blocks, and a vote waits for that. Its size therefore grows
+/// with theirs, so that a heavy load repeats a smaller share of its bytes.
+const REPEATED_BYTES_PER_SIZE_STEP: u64 = 512 << 10;
+const MAX_SIZE_FACTOR: u64 = 4;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Header {
@@ -116,7 +120,9 @@ impl SegmentWriter {
         if let Some(previous) = previous {
             previous.write_marker(SEALED_MARKER)?;
         }
-        let full_length = u64::from(buffer.offset) + volume.sample_segment_bytes();
+        let size_factor =
+            (1 + u64::from(buffer.offset) / REPEATED_BYTES_PER_SIZE_STEP).min(MAX_SIZE_FACTOR);
+        let full_length = u64::from(buffer.offset) + volume.sample_segment_bytes() * size_factor;
         let writer = Self {
             file,
             has_unsynced_records: false,
