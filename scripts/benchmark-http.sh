@@ -29,5 +29,7 @@ jq -c '(.committed_per_second * .load_seconds) as $transfers | def us: . * 1e7 /
   reads_per_second: ((.read_latency.count // 0) / .load_seconds | round), read_p99_ms: .read_latency.p99_ms,
   http_us: [.thread_cpu_seconds | to_entries[] | select(.key | startswith("http")).value] | add | us,
   node_us: (.load_cpu_seconds / 4 | us), harness_us: .harness_cpu_seconds | us,
+  thread_ns: .thread_cpu_seconds | map_values(. * 1e9 / 4 / $transfers | round | select(. >= 20)),
+  written_bytes: ((.load_written_bytes // 0) / 4 / $transfers | round),
   max_rss_mib: .max_rss_mib | round, send_delay_p99_ms: .send_delay.p99_ms
 }' "$directory/report.json"

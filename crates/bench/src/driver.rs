@@ -405,6 +405,7 @@ fn add_usage(report: &mut Report, scraper: &Scraper, usage: Option<(Usage, Usage
         report.cpu_seconds = usage.cpu_seconds;
         report.max_rss_mib = usage.max_rss_bytes as f64 / BYTES_PER_MIB;
         usage.subtract_usage(&start_usage);
+        report.load_written_bytes = usage.written_bytes;
         (report.load_cpu_seconds, report.thread_cpu_seconds) =
             (usage.cpu_seconds, usage.thread_cpu_seconds);
     } else {

@@ -56,6 +56,7 @@ pub struct Report {
     pub load_start_time_ms: f64,
     pub load_seconds: f64,
     pub load_cpu_seconds: f64,
+    pub load_written_bytes: u64,
     pub harness_cpu_seconds: f64,
     pub check_seconds: f64,
     pub harness_max_rss_mib: f64,

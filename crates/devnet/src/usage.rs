@@ -1,4 +1,4 @@
-//! CPU time and peak memory of local processes, from Linux's `/proc`.
+//! CPU time, peak memory and disk writes of local processes, from Linux's `/proc`.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -9,6 +9,8 @@ pub struct Usage {
     /// By thread name without its number. Threads that have exited are only in `cpu_seconds`.
     pub thread_cpu_seconds: BTreeMap<String, f64>,
     pub max_rss_bytes: u64,
+    /// The bytes of the file pages that the process has dirtied, or 0 if the kernel does not count them.
+    pub written_bytes: u64,
 }
 
 /// The name, the state and the CPU seconds in a `stat` file.
@@ -39,20 +41,25 @@ impl Usage {
             *thread_cpu_seconds.entry(name.to_owned()).or_default() += seconds;
         }
         let cpu_seconds = read_stat(&directory)?.2;
-        Some(Self { cpu_seconds, thread_cpu_seconds, max_rss_bytes: peak_kib * 1024 })
+        let io = std::fs::read_to_string(directory.join("io")).unwrap_or_default();
+        let written = io.lines().find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok());
+        let (max_rss_bytes, written_bytes) = (peak_kib * 1024, written.unwrap_or(0));
+        Some(Self { cpu_seconds, thread_cpu_seconds, max_rss_bytes, written_bytes })
     }
 
     pub fn add_usage(&mut self, other: &Self) {
         self.cpu_seconds += other.cpu_seconds;
+        self.written_bytes += other.written_bytes;
         self.max_rss_bytes = self.max_rss_bytes.max(other.max_rss_bytes);
         for (name, seconds) in &other.thread_cpu_seconds {
             *self.thread_cpu_seconds.entry(name.clone()).or_default() += seconds;
         }
     }
 
-    /// Leaves the CPU time spent since `earlier`. Peak memory is unchanged.
+    /// Leaves the CPU time and the writes since `earlier`. Peak memory is unchanged.
     pub fn subtract_usage(&mut self, earlier: &Self) {
         self.cpu_seconds -= earlier.cpu_seconds;
+        self.written_bytes = self.written_bytes.saturating_sub(earlier.written_bytes);
         for (name, seconds) in &mut self.thread_cpu_seconds {
             let earlier_seconds = earlier.thread_cpu_seconds.get(name).unwrap_or(&0.0);
             *seconds = (*seconds - earlier_seconds).max(0.0);
