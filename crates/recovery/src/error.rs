@@ -21,6 +21,8 @@ pub enum RecoveryError {
         "{file} has format_version {actual}, but this release reads {expected}; write all reports with this release"
     )]
     Version { file: String, expected: u32, actual: u32 },
+    #[error("cannot use {file}: {cause}")]
+    ProtocolVersion { file: String, cause: handoff_types::VersionError },
     #[error("{file} has genesis hash {actual}, expected {expected}")]
     Genesis { file: String, expected: Hash, actual: Hash },
     #[error("{file} and {other_file} have the same key; supply one report for each node")]

@@ -157,6 +157,11 @@ impl DiskState {
 }
 
 impl Report {
+    /// Returns the version of the newest epoch that is live on the node.
+    pub(crate) fn get_protocol_version(&self) -> ProtocolVersion {
+        self.state.protocol_versions.iter().copied().fold(ProtocolVersion::OLDEST_SPOKEN, Ord::max)
+    }
+
     pub fn get_height(&self) -> Height {
         self.state.head.height
     }

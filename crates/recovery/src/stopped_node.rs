@@ -412,6 +412,9 @@ impl StoppedNode {
                 suspend_voting(&self.storage, &mut report.state.record.clone())?;
                 self.storage.write_lineage(&plan.lineage)?;
             }
+            // The blocks may be of a version that this node has yet to reach.
+            let newest_version = plan.reports.iter().map(Report::get_protocol_version).max();
+            newest_version.map_or(Ok(()), |version| self.storage.activate_version(version))?;
             let blocks = plan.blocks.iter().cloned().map(JournalRecord::Block);
             // The plan may discard the history that raised the floor.
             let floor = JournalRecord::ResumeFloor(Default::default());

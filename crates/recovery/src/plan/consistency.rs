@@ -21,6 +21,10 @@ pub(super) fn check_identities(
             let (expected, actual) = (REPORT_FORMAT_VERSION, report.format_version);
             return Err(RecoveryError::Version { file, expected, actual });
         }
+        if let Err(cause) = VersionRange::SUPPORTED.check_implemented(report.get_protocol_version())
+        {
+            return Err(RecoveryError::ProtocolVersion { file, cause });
+        }
         if report.genesis_hash != expected {
             return Err(RecoveryError::Genesis { file, expected, actual: report.genesis_hash });
         }
