@@ -6,3 +6,4 @@ mod leaders;
 mod readiness;
 mod transitions;
 mod trust;
+mod versions;

@@ -20,7 +20,7 @@ fn start_frozen_chain() -> (TestChain, ReconfigurationCommand) {
 }
 
 /// Adds attestations and `ready_count` `Ready` signatures to the transcript of `legacy_command`.
-fn build_ready_transcript(
+pub fn build_ready_transcript(
     session: &KeySession,
     legacy_command: &ReconfigurationCommand,
     ready_count: u64,

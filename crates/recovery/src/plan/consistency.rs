@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use handoff_types::{Block, Hash, Height, Round, VotingRecord};
+use handoff_types::{Block, Hash, Height, Round, VersionRange, VotingRecord};
 
 use super::NamedReport;
 use crate::report::REPORT_FORMAT_VERSION;

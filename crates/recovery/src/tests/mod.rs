@@ -556,3 +556,10 @@ fn a_lock_that_a_plan_of_a_later_epoch_replaced_keeps_its_blocks_and_its_term()
     );
     Ok(())
 }
+
+#[test]
+fn a_report_of_an_unknown_protocol_version_names_the_required_release() {
+    let (mut fixture, version) = (Fixture::new(), handoff_types::ProtocolVersion::NEWEST.next());
+    fixture.reports[1].state.protocol_versions.push(version);
+    fixture.assert_refusal(&format!("install release 0.{version}.0"));
+}

@@ -52,8 +52,14 @@ fn only_a_valid_transcript_of_the_trusted_dealers_is_signed() {
 
     answer(key.build_load_request());
     let hash = key.verified.get_transcript().get_hash();
+    let version = handoff_types::ProtocolVersion::NEWEST;
+    assert_refused(answer(DkgRequest::Confirmation(key.get_id(), version.next())), "is outdated");
     for (request, message) in [
         (DkgRequest::Ready(key.get_id()), key.session.encode_ready_message(&hash)),
+        (
+            DkgRequest::Confirmation(key.get_id(), version),
+            key.session.encode_confirmation_message(&hash, version),
+        ),
         (DkgRequest::Attestation(key.get_id()), key.session.encode_attestation_message(&hash)),
     ] {
         let expected = fixture.keys[0].expose_consensus_key().sign(&message);

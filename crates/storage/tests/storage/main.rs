@@ -12,6 +12,7 @@ mod imports;
 mod index_backups;
 mod inspection;
 mod journal;
+mod protocol_versions;
 mod read_errors;
 mod shards;
 mod subtrees;
