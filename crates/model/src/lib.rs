@@ -2,10 +2,11 @@
 //! proofs, and `journal/measurements/model-check.md` has the bounds.
 //!
 //! `resume` and `freshness` drive the product's `ResumeMachine`, and `failover` its merging of records.
-//! The other models share no code with the product. They have four validators of equal stake, and over-approximate
+//! The other models share no code with the product. They have four validators, and over-approximate
 //! the adversary: every leader is Byzantine, and so is the network. Each model has weakened variants,
 //! which the checker must refute.
 
+pub mod activation;
 pub mod consensus;
 pub mod failover;
 pub mod floor_proofs;
