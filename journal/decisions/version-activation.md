@@ -30,7 +30,7 @@ They were compared by reasoning, unless a figure is given.
 | | Peers treat it as disconnected, by its handshake | Chosen, with a first leader that has confirmed |
 | Proof for a node that was down | The confirmations | They also exist if the transcript committed without them |
 | | The statement or the manifest | Contracts and light clients decode both |
-| | A fixed prefix of the epoch state's chunk | Chosen. The verified manifest has its hash |
+| | A fixed prefix of the epoch state's chunk | Chosen. The verified manifest has its hash. That first assumed a decodable manifest, which a new parameter already changes. So an offer now has the manifest as bytes, and a signed one that does not decode proves the next version |
 | The release's name | In the announcements | Releases with one version differ, and a name would need its own quorum |
 | | Release 0.N.0 introduces version N | Chosen. It constrains the numbering of releases |
 | The directory's marker | At the transcript | It would keep leavers from going back while the old epoch still needs them |

@@ -38,7 +38,12 @@ impl Manifest {
     }
 
     pub fn compute_state_root(&self) -> Hash {
-        hash_parts(&[b"handoff/state/v1", &encode(self)])
+        Self::hash_encoding(&encode(self))
+    }
+
+    /// Returns the state root of the encoded manifest in `bytes`, which this program need not decode.
+    pub fn hash_encoding(bytes: &[u8]) -> Hash {
+        hash_parts(&[b"handoff/state/v1", bytes])
     }
 
     /// Returns the state's protocol version if `bytes` are its [`ChunkId::EpochState`]. This decodes

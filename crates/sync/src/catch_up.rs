@@ -298,19 +298,19 @@ impl CatchUp {
                 requests.charge_verification(sent, TIME_PER_HANDOFF * signature_count, now);
                 let result = trust.verify_offer(&offer, wall_ms);
                 self.report_evidence(trust.take_evidence(), local);
-                result.map(|()| {
+                result.and_then(|()| {
                     requests.refund_verification(sent);
                     let Offer { checkpoint: signed, manifest, .. } = *offer;
                     let checkpoint = signed.checkpoint.clone();
                     let proof = StateProof::Checkpoint(Box::new(signed));
-                    self.start_download(peer, (checkpoint, proof), manifest, trust, local, now);
+                    self.start_download(peer, (checkpoint, proof), &manifest, trust, local, now)
                 })
             }
             Response::InitialStateOffer(offer) if is_ahead => {
-                trust.verify_initial_state(&offer).map(|()| {
+                trust.verify_initial_state(&offer).and_then(|()| {
                     let InitialStateOffer { checkpoint, lineage, manifest } = *offer;
                     let proof = StateProof::TrustedHash(lineage);
-                    self.start_download(peer, (checkpoint, proof), manifest, trust, local, now);
+                    self.start_download(peer, (checkpoint, proof), &manifest, trust, local, now)
                 })
             }
             response => {
@@ -391,11 +391,15 @@ impl CatchUp {
         &mut self,
         peer: PublicKey,
         checkpoint: (Checkpoint, StateProof),
-        manifest: Manifest,
+        manifest: &[u8],
         trust: Box<TrustChain>,
         local: &LocalState,
         now: Duration,
-    ) {
+    ) -> Result<(), OfferError> {
+        // The manifest is verified, and a connected peer has no version beyond the next one.
+        let Ok(manifest) = Manifest::from_bytes(manifest) else {
+            return self.end_at_version(local.versions.newest.next(), local);
+        };
         let mut builder = match self.spare_builder.take() {
             Some(mut builder) => {
                 builder.replace_manifest(manifest);
@@ -410,6 +414,22 @@ impl CatchUp {
         let download =
             Box::new(Download::new(checkpoint, builder, self.resources.clone(), peer, now));
         (self.state, self.trust_error) = (State::Downloading { download, trust }, None);
+        Ok(())
+    }
+
+    /// Ends catch-up because a verified state has the unknown `version`. Fails instead if the key of
+    /// this node's epoch may have signed a discarded history.
+    fn end_at_version(
+        &mut self,
+        version: ProtocolVersion,
+        local: &LocalState,
+    ) -> Result<(), OfferError> {
+        if local.has_distrusted_key() {
+            return Err(OfferError::UnknownVersion(version));
+        }
+        self.outdated_generation = Some(local.lineage.get_number());
+        self.events.push(SyncEvent::UnknownVersion(version));
+        Ok(())
     }
 
     fn continue_download(
@@ -430,17 +450,12 @@ impl CatchUp {
         if let Some(version) = download.protocol_version
             && version > local.versions.newest
         {
-            // A distrusted key may have signed a discarded history, so another peer is asked.
-            if local.has_distrusted_key() {
-                tracing::warn!(%height, %version, "refusing a snapshot of an unknown protocol version");
+            if let Err(error) = self.end_at_version(version, local) {
+                tracing::warn!(%height, %error, "refusing a snapshot");
                 let now = context.now.monotonic;
-                return self
-                    .offering_peer
-                    .iter()
-                    .for_each(|peer| requests.record_failure(*peer, now));
+                self.offering_peer.iter().for_each(|peer| requests.record_failure(*peer, now));
             }
-            self.outdated_generation = Some(local.lineage.get_number());
-            return self.events.push(SyncEvent::UnknownVersion(version));
+            return;
         }
         let is_downloaded = download.builder.get_missing_count() == 0;
         // Only the complete state shows whether a distrusted key has signed a discarded history, whose

@@ -40,7 +40,7 @@ impl InitialState {
             InitialStateOffer {
                 checkpoint: checkpoint.clone(),
                 lineage: lineage.clone(),
-                manifest: self.snapshot.compute_manifest(),
+                manifest: handoff_types::encode(&self.snapshot.compute_manifest()),
             }
         })
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_chain::{ChunkId, Manifest, PageFingerprints};
+use handoff_chain::{ChunkId, PageFingerprints};
 use handoff_storage::{LogPage, SPLIT_PAGE_BYTES, SUBTREE_PAGE_LENGTH, SubtreePage};
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::*;
@@ -166,7 +166,8 @@ pub struct Offer {
     /// From the requested epoch to the checkpoint's.
     pub handoffs: Vec<SignedHandoff>,
     pub checkpoint: SignedCheckpoint,
-    pub manifest: Manifest,
+    /// It is encoded, so that a program can verify the offer of a later protocol version.
+    pub manifest: Vec<u8>,
 }
 
 /// The state in which the sender's epoch began, and the preimage of the requested `state_hash`.
@@ -174,7 +175,7 @@ pub struct Offer {
 pub struct InitialStateOffer {
     pub checkpoint: Checkpoint,
     pub lineage: Lineage,
-    pub manifest: Manifest,
+    pub manifest: Vec<u8>,
 }
 
 impl Request {

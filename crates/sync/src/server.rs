@@ -295,7 +295,7 @@ impl Server {
         if handoffs.len() == HANDOFF_PAGE_LENGTH {
             return Ok(Some(Response::Handoffs(handoffs)));
         }
-        let (checkpoint, manifest) = (checkpoint.clone(), snapshot.compute_manifest());
+        let (checkpoint, manifest) = (checkpoint.clone(), encode(&snapshot.compute_manifest()));
         Ok(Some(Response::Offer(Box::new(Offer { handoffs, checkpoint, manifest }))))
     }
 }

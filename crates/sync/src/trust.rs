@@ -21,6 +21,8 @@ pub enum OfferError {
     Proof(#[from] VerifyError),
     #[error("the manifest has hash {actual}, expected {expected}")]
     Manifest { expected: Hash, actual: Hash },
+    #[error("the state has protocol version {0}, which this program lacks")]
+    UnknownVersion(ProtocolVersion),
     #[error("the initial state does not have the trusted hash")]
     StateHash,
     #[error("the history of the trusted state lacks this node's epoch")]
@@ -146,8 +148,8 @@ impl TrustChain {
     }
 }
 
-fn check_manifest(manifest: &Manifest, checkpoint: &Checkpoint) -> Result<(), OfferError> {
-    let (expected, actual) = (checkpoint.state_root, manifest.compute_state_root());
+fn check_manifest(manifest: &[u8], checkpoint: &Checkpoint) -> Result<(), OfferError> {
+    let (expected, actual) = (checkpoint.state_root, Manifest::hash_encoding(manifest));
     if actual == expected { Ok(()) } else { Err(OfferError::Manifest { expected, actual }) }
 }
 

@@ -97,6 +97,7 @@ pub struct Cluster {
     pub elapsed: Duration,
     /// Added to the chain's time to give the wall clock.
     pub clock_offset_ms: u64,
+    pub unknown_version: Option<ProtocolVersion>,
     pub installed_count: usize,
     /// Whether the client may find a conflict, which its storage then records.
     pub is_conflict_expected: bool,
@@ -129,6 +130,7 @@ impl Cluster {
             max_verified_end: u64::MAX,
             elapsed: Duration::ZERO,
             clock_offset_ms: 0,
+            unknown_version: None,
             installed_count: 0,
             is_conflict_expected: false,
             has_contradicting_evidence: false,
@@ -245,7 +247,7 @@ impl Cluster {
                 client.store_blobs();
                 self.installed_count += 1;
             }
-            SyncEvent::UnknownVersion(version) => panic!("no test state has version {version}"),
+            SyncEvent::UnknownVersion(version) => self.unknown_version = Some(version),
             SyncEvent::Evidence(evidence) => {
                 self.has_contradicting_evidence |= evidence.find_conflict(&client.ledger).is_some();
                 assert!(self.is_conflict_expected || !self.has_contradicting_evidence);

@@ -29,9 +29,9 @@ fn offer_with_any_broken_link_is_refused() {
             2 => offer.handoffs[1].signature = offer.handoffs[0].signature,
             3 => offer.handoffs[2].statement.log_size += 1,
             4 => offer.checkpoint.signature = old_signature,
-            5 => offer.manifest = manifest.clone(),
+            5 => offer.manifest = encode(&manifest),
             _ => {
-                offer.manifest = manifest.clone();
+                offer.manifest = encode(&manifest);
                 offer.checkpoint.checkpoint.state_root = manifest.compute_state_root();
             }
         };
@@ -46,6 +46,31 @@ fn offer_with_any_broken_link_is_refused() {
         cluster.run_for(300);
         assert_eq!(cluster.installed_count, 0, "case {case}");
     }
+}
+
+#[test]
+fn only_a_signed_manifest_that_cannot_be_decoded_shows_a_later_protocol_version() {
+    let mut cluster = Cluster::new(1, 10);
+    cluster.run_epochs(3);
+    let manifest = b"the manifest of a later version".to_vec();
+    let state_root = handoff_chain::Manifest::hash_encoding(&manifest);
+    let checkpoint = Checkpoint { state_root, ..cluster.chain.ledger.compute_checkpoint() };
+    for (signing_epoch, expected) in [(2, None), (3, Some(ProtocolVersion::NEWEST.next()))] {
+        let signature =
+            cluster.chain.sign_message(Epoch(signing_epoch), &checkpoint.encode_message());
+        let signed = SignedCheckpoint { checkpoint: checkpoint.clone(), signature };
+        let manifest = manifest.clone();
+        cluster.fault = Box::new(move |_, mut response| {
+            if let Response::Offer(offer) = &mut response {
+                (offer.checkpoint, offer.manifest) = (signed.clone(), manifest.clone());
+            }
+            Some(response)
+        });
+        cluster.nodes[CLIENT] = cluster.create_node(CLIENT, None);
+        cluster.run_for(300);
+        assert_eq!((cluster.unknown_version, cluster.installed_count), (expected, 0));
+    }
+    assert_eq!(cluster.get_client_status().stage, SyncStage::Idle);
 }
 
 #[test]
