@@ -191,7 +191,7 @@ fn an_outdated_node_learns_the_version_after_a_restart_and_from_a_snapshot() -> 
     simulation.inject_fault(&[11], Fault::Kill, INDEFINITELY)?;
     wait_for_activation(&mut simulation)?;
     wait_for_handoffs(&mut simulation, 2)?;
-    simulation.inject_fault(&[10], Fault::PowerLoss, Duration::ZERO)?;
+    simulation.inject_fault(&[10], Fault::Kill, Duration::ZERO)?;
     simulation.start_node(11)?;
     let observer = simulation.add_observer()?;
     for (node, expected_epoch) in [(10, 1), (11, 0), (observer, 0)] {
