@@ -95,7 +95,8 @@ impl BlockSizer {
         let previous_block_at = self.recent_counts.iter().rev().nth(1).map(|(at, _)| *at);
         let since =
             self.granted_until.replace(now).or(previous_block_at).unwrap_or(self.last_block_at);
-        let span = now.saturating_sub(since).min(TUNING.max_link_delay);
+        // A commit can make a block due before the time that its limit had assumed.
+        let span = now.saturating_sub(since.min(self.last_block_at)).min(TUNING.max_link_delay);
         let min_rate =
             if growth < TUNING.max_rate_growth { 0.0 } else { TUNING.initial_bytes_per_second };
         let rate = (self.burst_bytes_per_second * self.compute_decay(now)).max(min_rate);
@@ -178,6 +179,14 @@ mod tests {
             count
         }));
         assert!(counts[9] >= 10_000, "{counts:?}");
+    }
+
+    #[test]
+    fn a_block_that_left_early_does_not_shrink_the_next() {
+        let mut sizer = create_loaded_sizer();
+        sizer.update_limit(Duration::ZERO, TIMEOUT, 3 * INTERVAL);
+        sizer.record_rates([0.0; 2], INTERVAL);
+        assert!(sizer.update_limit(Duration::ZERO, TIMEOUT, 2 * INTERVAL) > BLOCK_BYTES);
     }
 
     #[test]
