@@ -1,9 +1,10 @@
 //! The changes between two states: on disk, between peers and in a store.
 
-use std::convert::Infallible;
 use std::sync::LazyLock;
 
-use handoff_chain::{Chain, ChunkChange, ChunkId, PageFingerprints, Snapshot, SnapshotBuilder};
+use handoff_chain::{
+    Chain, ChunkChange, ChunkId, PageFingerprints, PartReader, Snapshot, SnapshotBuilder,
+};
 use handoff_ledger::Ledger;
 use handoff_store::SnapshotCatalog;
 use handoff_types::{decode, encode};
@@ -16,6 +17,10 @@ const CHUNK_ID: ChunkId = ChunkId::ApplicationTable(0);
 static GENESIS_STATE: LazyLock<Snapshot> = LazyLock::new(|| {
     Chain::from_genesis::<Ledger>(&CHAIN.genesis, &CHAIN.balances).unwrap().take_snapshot()
 });
+
+fn wrap_part(bytes: Vec<u8>) -> PartReader<'static> {
+    Box::new(move || Ok(Some(bytes)))
+}
 
 fn create_builder() -> SnapshotBuilder {
     let mut builder = SnapshotBuilder::new(CHAIN.ledger.compute_manifest(), &GENESIS_STATE);
@@ -31,7 +36,7 @@ pub fn check_increment(input: &[u8]) {
     if let Some(part) = parts.get_mut(usize::from(index)) {
         *part = bytes.to_vec();
         let [base, increment] = [Vec::from_iter(GENESIS_STATE.encode_chunks()), parts]
-            .map(|parts| parts.into_iter().map(Ok::<_, Infallible>));
+            .map(|parts| parts.into_iter().map(wrap_part));
         let load_chain = || Chain::from_increments::<Ledger, _>(base, vec![increment]);
         if let Ok(chain) = limit_allocation(bytes, load_chain) {
             let is_same_state = chain.compute_checkpoint() == CHAIN.ledger.compute_checkpoint();

@@ -143,19 +143,20 @@ impl SnapshotBuilder {
         self.insert_version(id, height, chunk);
     }
 
-    /// Calls `read_chunk` for each missing chunk in increasing order, and verifies them in parallel.
-    pub fn load_chunks<E: From<SnapshotError> + Send>(
+    /// Calls `locate_chunk` for each missing chunk in increasing order. Other threads call its results,
+    /// and verify the chunks.
+    pub(crate) fn load_chunks<R: FnOnce() -> Result<StoredChunk, SnapshotError> + Send>(
         &mut self,
-        mut read_chunk: impl FnMut(ChunkId) -> Result<StoredChunk, E>,
-    ) -> Result<(), E> {
+        mut locate_chunk: impl FnMut(ChunkId) -> Result<R, SnapshotError>,
+    ) -> Result<(), SnapshotError> {
         let verifiers = self.iter_missing_chunks().map(|id| self.create_verifier(id));
         let verifiers = verifiers.collect::<Result<Vec<_>, _>>()?;
         let item_count = verifiers.len() * ITEMS_PER_CHUNK;
         map_in_parallel(
-            verifiers.into_iter().map(|verifier| (read_chunk(verifier.id), verifier)),
+            verifiers.into_iter().map(|verifier| (locate_chunk(verifier.id), verifier)),
             item_count,
-            |(stored, verifier)| Ok(verifier.verify_stored(&stored?)?),
-            |verified: Result<_, E>| verified.map(|chunk| self.insert_chunk(chunk)),
+            |(read_chunk, verifier)| verifier.verify_stored(&read_chunk?()?),
+            |verified| verified.map(|chunk| self.insert_chunk(chunk)),
         )
     }
 

@@ -82,11 +82,11 @@ impl Snapshot {
     }
 }
 
-fn read_part(
-    parts: &mut impl Iterator<Item = Result<Vec<u8>, impl Display>>,
-    skipped_count: usize,
-) -> Result<Option<Vec<u8>>, SnapshotError> {
-    parts.nth(skipped_count).transpose().map_err(|error| SnapshotError::Read(error.to_string()))
+/// Reads one part of a base or an increment, on any thread. It returns `None` past the last part.
+pub type PartReader<'a> = Box<dyn FnOnce() -> Result<Option<Vec<u8>>, SnapshotError> + Send + 'a>;
+
+fn read_part(part: Option<PartReader>) -> Result<Option<Vec<u8>>, SnapshotError> {
+    part.map_or(Ok(None), |read_bytes| read_bytes())
 }
 
 struct BaseReader<P> {
@@ -96,32 +96,43 @@ struct BaseReader<P> {
     passed_count: usize,
 }
 
-impl<E: Display, P: Iterator<Item = Result<Vec<u8>, E>>> BaseReader<P> {
+impl<'a, P: Iterator<Item = PartReader<'a>>> BaseReader<P> {
     fn new(mut parts: P) -> Result<Self, SnapshotError> {
-        let manifest = Manifest::from_bytes(&read_part(&mut parts, 0)?.unwrap_or_default())?;
+        let manifest = Manifest::from_bytes(&read_part(parts.next())?.unwrap_or_default())?;
         Ok(Self { parts, manifest, passed_count: 0 })
     }
 
-    /// Returns no bytes if the base lacks chunk `id`, which must increase with each call.
-    fn read_content(&mut self, id: ChunkId) -> Result<Vec<u8>, SnapshotError> {
+    /// The result returns no bytes if the base lacks chunk `id`, which must increase with each call.
+    fn locate_content(
+        &mut self,
+        id: ChunkId,
+    ) -> impl FnOnce() -> Result<Vec<u8>, SnapshotError> + Send + use<'a, P> {
         let remaining = &self.manifest.chunks[self.passed_count..];
-        let Ok(skipped_count) = remaining.binary_search_by_key(&id, |(id, _)| *id) else {
-            return Ok(Vec::new());
-        };
-        let (expected, actual) = (self.manifest.chunks.len(), self.passed_count + skipped_count);
-        self.passed_count = actual + 1;
-        read_part(&mut self.parts, skipped_count)?
-            .ok_or(SnapshotError::ChunkCount { expected, actual })
+        let part = remaining.binary_search_by_key(&id, |(id, _)| *id).ok().map(|skipped_count| {
+            let (expected, actual) =
+                (self.manifest.chunks.len(), self.passed_count + skipped_count);
+            self.passed_count = actual + 1;
+            (self.parts.nth(skipped_count), SnapshotError::ChunkCount { expected, actual })
+        });
+        move || part.map_or(Ok(Vec::new()), |(part, absence)| read_part(part)?.ok_or(absence))
     }
 
     /// Fails if a part follows the last chunk, unless that chunk was not required.
     fn check_end(mut self) -> Result<(), SnapshotError> {
         let expected = self.manifest.chunks.len();
-        match self.passed_count == expected && read_part(&mut self.parts, 0)?.is_some() {
+        match self.passed_count == expected && read_part(self.parts.next())?.is_some() {
             true => Err(SnapshotError::ChunkCount { expected, actual: expected + 1 }),
             false => Ok(()),
         }
     }
+}
+
+/// The encoding of a [`ChunkChange`] up to its bytes, whose length each variant has.
+#[derive(Clone, Copy, BorshDeserialize)]
+enum ChangeHeader {
+    Content(u32),
+    Difference(u32),
+    Suffix(u32),
 }
 
 struct IncrementReader<P> {
@@ -129,37 +140,49 @@ struct IncrementReader<P> {
     /// `None` after the last batch.
     last_id: Option<ChunkId>,
     is_manifest_unread: bool,
-    /// The rest of the present batch.
-    changes: std::vec::IntoIter<(ChunkId, ChunkChange)>,
+    /// A load passes millions of changes, so it decodes them in place.
+    batch: Vec<u8>,
+    offset: usize,
 }
 
-impl<E: Display, P: Iterator<Item = Result<Vec<u8>, E>>> IncrementReader<P> {
+impl<'a, P: Iterator<Item = PartReader<'a>>> IncrementReader<P> {
     fn new(mut parts: P) -> Result<Self, SnapshotError> {
-        let last_id = decode(&read_part(&mut parts, 0)?.unwrap_or_default())?;
-        Ok(Self { parts, last_id, is_manifest_unread: true, changes: Default::default() })
+        let last_id = decode(&read_part(parts.next())?.unwrap_or_default())?;
+        Ok(Self { parts, last_id, is_manifest_unread: true, batch: Vec::new(), offset: 0 })
     }
 
     fn read_manifest(&mut self) -> Result<Manifest, SnapshotError> {
         self.is_manifest_unread = false;
-        Manifest::from_bytes(&read_part(&mut self.parts, 0)?.unwrap_or_default())
+        Manifest::from_bytes(&read_part(self.parts.next())?.unwrap_or_default())
     }
 
-    /// `id` must increase with each call.
-    fn read_change(&mut self, id: ChunkId) -> Result<Option<ChunkChange>, SnapshotError> {
+    /// Returns the change of chunk `id`, which must increase with each call.
+    fn read_change(&mut self, id: ChunkId) -> Result<Option<(ChangeHeader, &[u8])>, SnapshotError> {
+        let describe_truncation =
+            || SnapshotError::Read("a batch of changes is invalid".to_owned());
         while Some(id) <= self.last_id {
-            match self.changes.as_slice().first().map(|(next_id, _)| next_id.cmp(&id)) {
-                Some(std::cmp::Ordering::Less) => _ = self.changes.next(),
-                Some(std::cmp::Ordering::Equal) => {
-                    return Ok(self.changes.next().map(|(_, change)| change));
+            let Some(mut rest @ [_, ..]) = self.batch.get(self.offset..) else {
+                let skipped_count = std::mem::take(&mut self.is_manifest_unread).into();
+                match read_part(self.parts.nth(skipped_count))? {
+                    // A batch begins with the number of its changes.
+                    Some(batch) => (self.batch, self.offset) = (batch, size_of::<u32>()),
+                    None => self.last_id = None,
                 }
-                Some(std::cmp::Ordering::Greater) => break,
-                None => {
-                    let skipped_count = std::mem::take(&mut self.is_manifest_unread).into();
-                    match read_part(&mut self.parts, skipped_count)? {
-                        Some(batch) => self.changes = decode::<Vec<_>>(&batch)?.into_iter(),
-                        None => self.last_id = None,
-                    }
-                }
+                continue;
+            };
+            let (next_id, header) = <(ChunkId, ChangeHeader)>::deserialize(&mut rest)
+                .map_err(|_| describe_truncation())?;
+            if next_id > id {
+                break;
+            }
+            let (ChangeHeader::Content(length)
+            | ChangeHeader::Difference(length)
+            | ChangeHeader::Suffix(length)) = header;
+            let start = self.batch.len() - rest.len();
+            self.offset = start + length as usize;
+            if next_id == id {
+                let bytes = self.batch.get(start..self.offset).ok_or_else(describe_truncation)?;
+                return Ok(Some((header, bytes)));
             }
         }
         Ok(None)
@@ -188,12 +211,16 @@ impl Chain {
     pub fn from_chunks<A: Application>(
         chunks: impl IntoIterator<Item = Result<Vec<u8>, impl Display>>,
     ) -> Result<Self, SnapshotError> {
-        Self::from_increments::<A, _>(chunks.into_iter(), Vec::new())
+        let parts = chunks.into_iter().map(|part| -> PartReader {
+            let part = part.map(Some).map_err(|error| SnapshotError::Read(error.to_string()));
+            Box::new(move || part)
+        });
+        Self::from_increments::<A, _>(parts, Vec::new())
     }
 
     /// Like [`Chain::from_chunks`] for `base`, followed by consecutive results of
     /// [`Snapshot::encode_increment`]. It verifies each chunk against the last manifest.
-    pub fn from_increments<A: Application, P: Iterator<Item = Result<Vec<u8>, impl Display>>>(
+    pub fn from_increments<'a, A: Application, P: Iterator<Item = PartReader<'a>>>(
         base: P,
         increments: Vec<P>,
     ) -> Result<Self, SnapshotError> {
@@ -205,13 +232,29 @@ impl Chain {
             None => base.manifest.clone(),
         };
         let mut builder = SnapshotBuilder::with_restorer(manifest, Restorer::new::<A>());
+        let mut difference_bytes = 0;
         builder.load_chunks(|id| {
-            let mut stored = StoredChunk::default();
-            stored.add_change(ChunkChange::Content(base.read_content(id)?));
+            let (mut read_base, mut content) = (Some(base.locate_content(id)), Vec::new());
+            let mut differences = Vec::with_capacity(2 * difference_bytes);
             for increment in &mut increments {
-                increment.read_change(id)?.into_iter().for_each(|change| stored.add_change(change));
+                match increment.read_change(id)? {
+                    Some((ChangeHeader::Content(_), bytes)) => {
+                        (read_base, content) = (None, bytes.to_vec());
+                        differences.clear();
+                    }
+                    Some((ChangeHeader::Difference(_), bytes)) => differences.extend(bytes),
+                    Some((ChangeHeader::Suffix(_), bytes)) => content.extend(bytes),
+                    None => {}
+                }
             }
-            Ok::<_, SnapshotError>(stored)
+            difference_bytes = differences.len();
+            Ok(move || {
+                if let Some(read_base) = read_base {
+                    let suffix = std::mem::replace(&mut content, read_base()?);
+                    content.extend(suffix);
+                }
+                Ok(StoredChunk { content, differences })
+            })
         })?;
         base.check_end()?;
         builder.build_chain()

@@ -39,7 +39,7 @@ pub use builder::{SnapshotBuilder, SnapshotError};
 pub use chain::{Chain, ExecutedBlock};
 pub use chunk::{Chunk, ChunkId, Storable};
 pub use fingerprints::PageFingerprints;
-pub use increment::{ChunkChange, StoredChunk};
+pub use increment::{ChunkChange, PartReader, StoredChunk};
 pub use index::HashIndex;
 pub use manifest::{Manifest, SNAPSHOT_FORMAT_VERSION};
 pub use parallel::{map_in_parallel, process_in_parallel};

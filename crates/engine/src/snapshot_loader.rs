@@ -1,10 +1,10 @@
 //! Loading the newest intact snapshot: a base and its increments.
 
-use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use handoff_chain::{Application, Chain, Snapshot, SnapshotError};
-use handoff_storage::{SnapshotFile, SnapshotReader, Storage, StorageError};
-use handoff_types::{Genesis, Height, SignedCheckpoint, decode};
+use handoff_chain::{Application, Chain, PartReader, Snapshot, SnapshotError};
+use handoff_storage::{SnapshotFile, SnapshotPart, SnapshotReader, Storage, StorageError};
+use handoff_types::{Genesis, SignedCheckpoint, decode};
 
 use crate::EngineError;
 
@@ -21,23 +21,21 @@ impl LoadedSnapshot {
     }
 }
 
-/// Records the height of its file in `damaged_height` when a read fails.
-struct TrackedReader<'a> {
-    reader: SnapshotReader,
-    damaged_height: &'a Cell<Height>,
-}
-
-impl Iterator for TrackedReader<'_> {
-    type Item = Result<Vec<u8>, StorageError>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        self.nth(0)
-    }
-
-    fn nth(&mut self, skipped_count: usize) -> Option<Self::Item> {
-        let part = self.reader.nth(skipped_count)?;
-        Some(part.inspect_err(|_| self.damaged_height.set(self.reader.description.height)))
-    }
+/// Each part stores the height of its file in `damaged_height` if it cannot be read.
+fn iter_parts(
+    mut reader: SnapshotReader,
+    damaged_height: &AtomicU64,
+) -> impl Iterator<Item = PartReader<'_>> {
+    let height = reader.description.height;
+    let report_damage = move |error: StorageError| {
+        damaged_height.store(height.0, Ordering::Relaxed);
+        SnapshotError::Read(error.to_string())
+    };
+    std::iter::from_fn(move || reader.locate_part()).map(move |part| -> PartReader {
+        // The part may be skipped, and the file ends after an error.
+        let part = part.map_err(report_damage);
+        Box::new(move || SnapshotPart::read_bytes(part?).map_err(report_damage))
+    })
 }
 
 /// A damaged file counts as absent, with all increments that depend on it. The node then replays its
@@ -56,7 +54,7 @@ pub fn load_snapshot<A: Application>(
         }
         // Without a read error, any file can be the cause, so only the base gets another attempt.
         let suspect_index = usize::from(readers[0].previous_height.is_none() && readers.len() > 1);
-        let damaged_height = Cell::new(readers[suspect_index].description.height);
+        let damaged_height = AtomicU64::new(readers[suspect_index].description.height.0);
         match load_files::<A>(readers, &damaged_height) {
             Ok(loaded) => {
                 let (stored, configured) =
@@ -71,7 +69,7 @@ pub fn load_snapshot<A: Application>(
             }
             Err(error) => tracing::warn!(%height, %error, "ignoring a damaged snapshot"),
         }
-        heights.retain(|height| *height < damaged_height.get());
+        heights.retain(|height| height.0 < damaged_height.load(Ordering::Relaxed));
     }
     Ok(None)
 }
@@ -79,19 +77,18 @@ pub fn load_snapshot<A: Application>(
 /// `readers` are in increasing order of height.
 fn load_files<A: Application>(
     readers: Vec<SnapshotReader>,
-    damaged_height: &Cell<Height>,
+    damaged_height: &AtomicU64,
 ) -> Result<LoadedSnapshot, SnapshotError> {
     if let Some(height) = readers[0].previous_height {
         return Err(SnapshotError::Read(format!("the file of height {height} is missing")));
     }
     let files = readers.iter().map(|reader| reader.description).collect();
     let mut readers: Vec<_> =
-        readers.into_iter().map(|reader| TrackedReader { reader, damaged_height }).collect();
+        readers.into_iter().map(|reader| iter_parts(reader, damaged_height)).collect();
     let mut last_checkpoint = Vec::new();
     for reader in &mut readers {
-        let part = reader.next().transpose();
         last_checkpoint =
-            part.map_err(|error| SnapshotError::Read(error.to_string()))?.unwrap_or_default();
+            reader.next().map_or(Ok(None), |read_part| read_part())?.unwrap_or_default();
     }
     let checkpoint = decode(&last_checkpoint)?;
     let chain = Chain::from_increments::<A, _>(readers.remove(0), readers)?;

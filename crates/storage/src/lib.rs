@@ -47,7 +47,7 @@ pub use inspection::{
 };
 pub use journal::{Journal, JournalRecord, Recovered, SPLIT_PAGE_BYTES};
 pub use recovery::RecoveryMetadata;
-pub use snapshots::{SnapshotFile, SnapshotReader, Snapshots};
+pub use snapshots::{SnapshotFile, SnapshotPart, SnapshotReader, Snapshots};
 pub use store_catalog::StoreCatalog;
 pub use validator::ValidatorRecord;
 

@@ -138,33 +138,43 @@ pub struct SnapshotReader {
     index: u32,
 }
 
+/// The location of one frame, which any thread can read.
+pub struct SnapshotPart {
+    file: File,
+    offset: u64,
+    index: u32,
+}
+
+impl SnapshotPart {
+    /// Returns `None` for the end frame.
+    pub fn read_bytes(self) -> Result<Option<Vec<u8>>, StorageError> {
+        let mut body = self.file.read_frame(self.offset, self.index)?;
+        Ok((body.pop() == Some(PART_TAG)).then_some(body))
+    }
+}
+
+impl SnapshotReader {
+    /// Passes the next frame, and reads only its length. A wrong length leads to a frame whose
+    /// checksum fails. Returns `None` after an error.
+    pub fn locate_part(&mut self) -> Option<Result<SnapshotPart, StorageError>> {
+        Some(self.offset.take()?.and_then(|offset| {
+            let length = get_frame_length(&self.file.read_bytes(offset, FRAME_OVERHEAD)?);
+            let part = SnapshotPart { file: self.file.clone(), offset, index: self.index };
+            let length = length.expect("the bytes include the length") as u64;
+            (self.offset, self.index) = (Some(Ok(offset + length)), self.index + 1);
+            Ok(part)
+        }))
+    }
+}
+
 impl Iterator for SnapshotReader {
     type Item = Result<Vec<u8>, StorageError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let read_frame = |offset| Ok((offset, self.file.read_frame(offset, self.index)?));
-        let (offset, mut body) = match self.offset.take()?.and_then(read_frame) {
-            Ok(frame) => frame,
-            Err(error) => return Some(Err(error)),
-        };
-        let next_offset = offset + (FRAME_OVERHEAD + body.len()) as u64;
-        (body.pop() == Some(PART_TAG)).then(|| {
-            (self.offset, self.index) = (Some(Ok(next_offset)), self.index + 1);
-            Ok(body)
-        })
-    }
-
-    /// Reads only the lengths of the skipped parts, which must exist. A wrong length leads to a
-    /// frame whose checksum fails.
-    fn nth(&mut self, skipped_count: usize) -> Option<Self::Item> {
-        for _ in 0..skipped_count {
-            let skip_frame = |offset| {
-                let length = get_frame_length(&self.file.read_bytes(offset, FRAME_OVERHEAD)?);
-                Ok(offset + length.expect("the bytes include the length") as u64)
-            };
-            self.offset = Some(self.offset.take()?.and_then(skip_frame));
-            self.index += 1;
+        let result = self.locate_part()?.and_then(SnapshotPart::read_bytes).transpose();
+        if !matches!(result, Some(Ok(_))) {
+            self.offset = None;
         }
-        self.next()
+        result
     }
 }
