@@ -27,6 +27,9 @@ until it has heard from the holder again, or the holder has timed out.
 The model found one condition that the first design had overlooked. A replaced node that has not heard of its replacement offers an outdated record. That is harmless
 unless the signer's record was restored meanwhile, so the runbook stops the standbys before a record is replaced.
 
+Repeated runs of the process test on a busy host found a race. A paused node resumed, became a standby, and only then finished a comparison with the new holder that it had begun with the validator's key.
+It reported that key as lost for good. A comparison now counts only if the lease has not changed meanwhile.
+
 ## Measurements
 
 `crates/bench/examples/failover_latency.rs`: seven validators at 4,000 transfers/s with 5 s epochs, in the development profile. The host was busy, with a load average near 90 on 32 cores.

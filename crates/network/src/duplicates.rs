@@ -69,13 +69,6 @@ impl DuplicateState {
 }
 
 impl Network {
-    /// Lets this node use the keys that another process has taken, since a remote signer has decided
-    /// between the two.
-    pub fn forget_duplicates(&self) {
-        let state = &mut *self.mesh.duplicates.lock();
-        (state.lost_identities, state.last_duplicate) = Default::default();
-    }
-
     /// Like [`Network::find_duplicate_process`], but it also returns one that has taken a key of
     /// `validators` from this node, which runs on with another key.
     pub fn find_duplicate_validator(&self, validators: &ValidatorSet) -> Option<DuplicateProcess> {
@@ -89,6 +82,12 @@ impl Network {
 }
 
 impl Mesh {
+    /// Follows a change of the lease, since the remote signer has then decided between the processes.
+    pub(crate) fn forget_duplicates(&self) {
+        let state = &mut *self.duplicates.lock();
+        (state.lost_identities, state.last_duplicate) = Default::default();
+    }
+
     pub(crate) fn is_enabled(&self) -> bool {
         let keyring = self.keyring.load();
         !self.duplicates.lock().lost_identities.iter().any(|lost| keyring.has_identity(lost))
@@ -134,14 +133,23 @@ impl Mesh {
         let own_priority = Priority { is_enabled, lease_number, ..self.duplicates.lock().priority };
         write_message(self, stream, encode(&own_priority)).await?;
         let (_, other_priority) = read_message::<Priority>(self, stream).await?;
-        if own_priority <= other_priority {
-            self.duplicates.lock().lost_identities.extend(identity_keys);
-            self.key_loss.notify_one();
-        }
         let has_priority = !self.is_enabled() || own_priority <= other_priority;
-        let duplicate =
-            DuplicateProcess { identity_key: identity_keys[0], ip_address, has_priority };
-        self.duplicates.lock().last_duplicate = Some((duplicate, Instant::now()));
+        {
+            let (state, keyring) = (&mut *self.duplicates.lock(), self.keyring.load());
+            // The comparison is void if the lease has changed since the handshake began.
+            if self.lease_number.load(Ordering::Acquire) != lease_number
+                || !identity_keys.iter().any(|identity| keyring.has_identity(identity))
+            {
+                return Ok(());
+            }
+            if own_priority <= other_priority {
+                state.lost_identities.extend(identity_keys);
+                self.key_loss.notify_one();
+            }
+            let duplicate =
+                DuplicateProcess { identity_key: identity_keys[0], ip_address, has_priority };
+            state.last_duplicate = Some((duplicate, Instant::now()));
+        }
         if has_priority {
             for connection in self.routes.load().by_identity.values() {
                 connection.close("another process runs this node's keys");

@@ -207,7 +207,8 @@ impl Network {
         self.set_leased_keyring(keyring, 0);
     }
 
-    /// Like [`Self::set_keyring`], and replaces [`Settings::lease_number`].
+    /// Like [`Self::set_keyring`], and replaces [`Settings::lease_number`]. With another number, the
+    /// keys that a duplicate process has taken are usable again.
     pub fn set_leased_keyring(&self, keyring: Keyring, lease_number: u64) {
         self.commands.send(Command::SetKeyring { keyring, lease_number }).ok();
     }

@@ -478,9 +478,11 @@ impl Mesh {
                     let previous_number = self.lease_number.swap(lease_number, Release);
                     self.relay.post_input(RelayInput::Keyring(keyring.clone()));
                     self.keyring.store(Arc::new(keyring));
-                    if let Some(peers) =
-                        listed_peers.clone().filter(|_| previous_number != lease_number)
-                    {
+                    if previous_number == lease_number {
+                        continue;
+                    }
+                    self.forget_duplicates();
+                    if let Some(peers) = listed_peers.clone() {
                         // The previous holder of the lease gets time to give up the keys.
                         self.set_peers(peers, &mut dialers, PROBE_INTERVAL);
                         self.keyring_change.notify_waiters();

@@ -116,6 +116,8 @@ pub struct Node {
     pub(crate) network: Network,
     pub(crate) participation: ParticipationStore,
     pub(crate) signer: Option<RemoteSigner>,
+    /// The only one of [`Latest::identities`] while this node is a standby.
+    pub(crate) standby_identity: handoff_types::PublicKey,
 }
 
 /// The HTTP layer gets one only after the first snapshot and replica status are published.

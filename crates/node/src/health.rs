@@ -119,7 +119,7 @@ fn find_unique_address(members: &[&Validator], account: AccountId) -> Option<Str
 impl Node {
     /// Whether another node holds the lease of this node's remote signer.
     pub(crate) fn is_standby(&self) -> bool {
-        self.signer.as_ref().is_some_and(|signer| signer.is_standby())
+        self.latest.identities.borrow().contains(&self.standby_identity)
     }
 
     fn has_identity(&self, member: &MemberIdentity) -> bool {

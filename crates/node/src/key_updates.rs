@@ -7,6 +7,7 @@ use std::path::Path;
 use handoff_engine::{Failover, ReplicaInput};
 use handoff_remote_signer::LeaseState;
 use handoff_signer::{Keyring, Seed};
+use handoff_types::PublicKey;
 use tokio::sync::watch;
 
 use crate::handle::Node;
@@ -35,6 +36,10 @@ impl NodeKeys {
 
     pub fn is_standby(&self) -> bool {
         matches!(self.lease, LeaseState::Standby)
+    }
+
+    pub fn get_standby_identity(&self) -> PublicKey {
+        self.standby_keyring.0[0].get_public_keys().identity_key
     }
 
     pub fn get_lease_number(&self) -> u64 {
@@ -88,7 +93,6 @@ impl KeyUpdater<'_> {
                         continue;
                     }
                     (self.keys.lease, is_new_lease) = (lease, true);
-                    self.node.network.forget_duplicates();
                     match self.keys.is_standby() {
                         true => tracing::warn!("another node has the signer's lease now, so this node is a standby"),
                         false => tracing::warn!("this node has the signer's lease now, so it runs the validator"),
@@ -104,13 +108,14 @@ impl KeyUpdater<'_> {
         let (node, keys) = (self.node, &mut self.keys);
         let loaded = match keys.is_standby() {
             true => keys.standby_keyring.clone(),
+            false if is_new_lease => keys.loaded.clone(),
             false => node.network.exclude_lost_keys(&keys.loaded),
         };
         if loaded.0.is_empty() {
             return;
         }
         node.latest.identities.send_replace(loaded.iter_identities().collect());
-        let was_standby = keys.active.iter_identities().eq(keys.standby_keyring.iter_identities());
+        let was_standby = keys.active.has_identity(&keys.get_standby_identity());
         keys.active = if keys.is_standby() || was_standby {
             loaded
         } else {

@@ -196,6 +196,7 @@ pub fn run_application_node<A: Application>(
         clients: Clients::new(mailboxes.payload.clone()),
         clock,
         signer,
+        standby_identity: node_keys.get_standby_identity(),
     });
     // On a slow disk, the node may be ready before the sync actor's first status.
     let gaps = node.storage.history.list_gaps()?;

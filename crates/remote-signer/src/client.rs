@@ -214,10 +214,6 @@ impl RemoteSigner {
         self.link.lease.subscribe()
     }
 
-    pub fn is_standby(&self) -> bool {
-        matches!(*self.link.lease.borrow(), LeaseState::Standby)
-    }
-
     /// Reports the node's committed state and its lineage. It must precede the first vote of each
     /// epoch and generation.
     pub fn follow_state(&self, state: &Arc<EpochState>, lineage: &Lineage) {

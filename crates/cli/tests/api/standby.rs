@@ -65,6 +65,13 @@ impl Setup {
         let metrics_address = metrics_address.to_string();
         let setup =
             Self { cluster, primary, standby, metrics_address, next_nonce: 0, _ports: ports };
+        let has_voted = async || {
+            let name = "handoff_signer_signing_seconds_count";
+            let vote_count = fetch_metric(&setup.metrics_address, name).await;
+            // The first signature may be a complaint, which the record omits.
+            vote_count.is_ok_and(|count| count >= 10.0)
+        };
+        wait_until(has_voted).await?;
         run_command(&setup.standby.directory, "config check", 0).await?;
         setup.standby.start_process().await?;
         setup.wait_for_standby(&setup.standby).await?;
