@@ -29,12 +29,12 @@ accounts = $account_count
 sender_zipf = 0.0
 recipient_zipf = 0.0
 batch_size = 50
-# The observer misses these 4.2 million transfers, which is more than the validator's journal keeps.
+# The observer misses these 5.6 million transfers, which is more than the validator's journal keeps.
 [[load.burst]]
 epoch = 8
 at = "epoch_start"
 duration_ms = 70000
-rate = 60000
+rate = 80000
 END
 echo 127.0.0.1 >hosts.txt
 "$programs/handoff-bench" generate scenario.toml --hosts hosts.txt --nodes-per-host 2 --first-port "$first_port" --directory network
