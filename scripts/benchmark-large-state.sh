@@ -22,7 +22,7 @@ cat >scenario.toml <<END
 seed = $RANDOM
 validators = 1
 epoch_seconds = 10
-handoffs = 20
+handoffs = 26
 [load]
 rate = 12000
 accounts = $account_count
@@ -31,7 +31,7 @@ recipient_zipf = 0.0
 batch_size = 50
 # The observer misses these 5.6 million transfers, which is more than the validator's journal keeps.
 [[load.burst]]
-epoch = 8
+epoch = 14
 at = "epoch_start"
 duration_ms = 70000
 rate = 80000
@@ -72,21 +72,21 @@ wait_for_epoch() {
   until (($(request_path 0 /v1/epoch | jq .epoch || echo 0) >= $1)); do sleep 0.2; done
 }
 
-# The validator keeps the open file, and the observer needs none.
+# Neither node needs the balances file after the validator's first start.
 (until grep -qs "loaded the snapshot or genesis" node0.log; do sleep 0.1; done && rm host/balances.csv) &
 time_start 0 "genesis load"
 "$programs/handoff-bench" drive network --report report.json --first-epoch 1 >drive.log 2>&1 &
 driver_pid=$!
 wait_for_epoch 1
 time_start 1 "empty disk"
-wait_for_epoch 7
+wait_for_epoch 12
 kill_observer
 time_start 1 "restart"
-wait_for_epoch 9
+wait_for_epoch 15
 kill_observer
-wait_for_epoch 17
+wait_for_epoch 23
 time_start 1 "catch-up"
-wait_for_epoch 21
+wait_for_epoch 27
 print_peak_memory 0 "validator"
 print_peak_memory 1 "observer"
 wait "$driver_pid" || { tail -n 30 drive.log && exit 1; }

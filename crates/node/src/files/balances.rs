@@ -28,7 +28,9 @@ fn split_fields(line: &str) -> (&str, &str) {
     let line = line.trim_start_matches('\u{feff}');
     let line =
         line.trim_end_matches(|character| is_padding(character) || SEPARATORS.contains(&character));
-    let (first, rest) = line.split_once(SEPARATORS).unwrap_or((line, ""));
+    // One search for all separators would mispredict a branch for many of an account's random digits.
+    let position = SEPARATORS.iter().filter_map(|separator| line.find(*separator)).min();
+    let (first, rest) = position.map_or((line, ""), |index| (&line[..index], &line[index + 1..]));
     (first.trim_matches(is_padding), rest.trim_matches(is_padding))
 }
 
