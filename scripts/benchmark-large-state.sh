@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Times a genesis load, a join from an empty disk, a restart and a catch-up, under uniform traffic, and prints
 # each node's peak memory. One validator runs throughout, and an observer takes the faults. The history is checked.
-# For each account it needs about 130 bytes of memory, and 85 bytes in TMPDIR and 50 in OBSERVER_TMPDIR.
+# For each account it needs about 170 bytes of memory, and 85 bytes in TMPDIR and 50 in OBSERVER_TMPDIR.
 #
 # Usage: benchmark-large-state.sh ACCOUNTS [PROGRAM_DIRECTORY]
 set -euo pipefail
