@@ -216,14 +216,11 @@ impl FeeBudget {
     ) -> Result<(), Omission> {
         let (state, sender) = (conditions.state, AccountPrefix::from(&transaction.body.sender));
         let Some(cost) = state.get_cost(transaction) else { return Ok(()) };
-        let spending = state.get_spending(transaction);
-        if spending.is_none_or(|spending| spending.balance_after_fee.0 == 0) {
-            state.check_transaction(transaction).map_err(|refusal| match refusal {
-                Refusal::UnpaidFee { .. } => Omission::SenderExhausted,
-                _ => Omission::Invalid,
-            })?;
-        }
-        let (debit, credit) = match spending {
+        state.check_transaction(transaction).map_err(|refusal| match refusal {
+            Refusal::UnpaidFee { .. } => Omission::SenderExhausted,
+            _ => Omission::Invalid,
+        })?;
+        let (debit, credit) = match state.get_spending(transaction) {
             // A stake change may be free, and a block has few of them.
             None => (cost.compute_max_debit(), 0),
             Some(Spending { max_debit, balance_after_fee: Amount(spendable) }) => {

@@ -88,7 +88,15 @@ impl Mempool {
                 Purpose::Propose if !has_backlog => self.proposed.has_held_item(&id),
                 _ => self.proposed.contains(&id),
             };
-            !is_redundant && item.check_validity(conditions.state).is_ok()
+            // With a fee, filling a payload checks each transaction against the state. A second check
+            // would cost as much again, and a validator has just made one.
+            let is_checked_later = matches!(
+                lane_id,
+                (Route { purpose: Purpose::Propose, is_staked: true, .. }, Class::Transfer)
+            ) && item
+                .get_transaction()
+                .is_some_and(|transfer| conditions.state.get_cost(transfer).is_some());
+            !is_redundant && (is_checked_later || item.check_validity(conditions.state).is_ok())
         })
     }
 

@@ -454,14 +454,18 @@ fn items_are_resent_once_a_commit_passes_their_orphaned_block() {
 
 /// Verifies everything in the unverified queue, and returns the number of transactions.
 fn verify_unverified_queue(mempool: &mut Mempool) -> usize {
+    verify_in_state(mempool, FUNDED)
+}
+
+fn verify_in_state(mempool: &mut Mempool, conditions: Conditions) -> usize {
     let mut count = 0;
-    for Batch { lane_id, barriers, transactions } in mempool.take_verification_job(FUNDED) {
+    for Batch { lane_id, barriers, transactions } in mempool.take_verification_job(conditions) {
         let verify_transaction = |hashed: &HashedTransaction| {
             hashed.as_ref().clone().verify(&ChainId::from_name("test")).expect("it is valid")
         };
         let transactions: Vec<_> = transactions.iter().map(verify_transaction).collect();
         count += transactions.len();
-        mempool.receive_verified(Batch { lane_id, barriers, transactions }, FUNDED);
+        mempool.receive_verified(Batch { lane_id, barriers, transactions }, conditions);
     }
     count
 }
@@ -750,6 +754,48 @@ fn a_debit_counts_until_its_block_is_executed_or_orphaned_whoever_proposed_it() 
             count
         });
         assert_eq!(counts, [0, 1], "is_own {is_own}, is_orphaned {is_orphaned}");
+    }
+}
+
+/// A state with a fee, which refuses the transactions with an odd nonce.
+struct OddRefusalState;
+
+impl CommittedState for OddRefusalState {
+    fn get_chain_time_ms(&self) -> u64 {
+        0
+    }
+
+    fn find_position(&self, _: &TransactionId) -> Option<Position> {
+        None
+    }
+
+    fn check_transaction(&self, transaction: &Transaction) -> Result<(), Refusal> {
+        let refusal = Refusal::UnboundSignature { first_epoch: Epoch(0) };
+        if transaction.body.nonce.0.is_multiple_of(2) { Ok(()) } else { Err(refusal) }
+    }
+
+    fn get_cost(&self, transaction: &Transaction) -> Option<Cost> {
+        SingleFeeState.get_cost(transaction)
+    }
+}
+
+#[test]
+fn with_a_fee_a_refused_transfer_is_never_proposed_and_only_a_validator_has_it_verified() {
+    let conditions = Conditions { state: &OddRefusalState, ..FUNDED };
+    for (is_staked, expected_count) in [(true, 4), (false, 2)] {
+        let mut mempool = create_mempool(0);
+        let transfers =
+            sign_transfers(1, 0..4).into_iter().map(VerifiedTransaction::into_transaction);
+        mempool.receive_segment(
+            build_route(1, is_staked),
+            Vec::from_iter(transfers).into(),
+            conditions,
+        );
+        assert_eq!(verify_in_state(&mut mempool, conditions), expected_count);
+        let block = propose_block(&mut mempool, 1, conditions);
+        let nonces =
+            Vec::from_iter(block.payload.transactions.iter().map(|transfer| transfer.body.nonce.0));
+        assert_eq!(nonces, [0, 2]);
     }
 }
 
