@@ -23,8 +23,10 @@ large chain keeps working.
 **Cost.** A chain without a fee that gains more than 1.1 million accounts refuses small first transfers until its owners vote for a fee. With a fee, only the
 supply limits the accounts.
 
+Version 5 replaces this rule with [a fee for the creator](../decisions/account-fee.md).
+
 **The same mistake.** A validator could add one permanent queue item for each unit of stake that it unbonded. An account now has at most 16
 for each effective epoch.
 
-**Test.** `an_account_cannot_grow_the_state_without_limit_with_the_default_parameters` in `crates/ledger/tests/ledger/transfers.rs`. Growth up to the bound
+**Test.** `in_blocks_of_v4_the_minimum_first_transfer_doubles` in `crates/ledger/tests/ledger/transfers.rs`. Growth up to the bound
 is free, so a new genesis must [state its fee](../decisions/explicit-fee.md). `decreases_of_one_account_for_one_epoch_take_at_most_16_queue_items` in `revision_4.rs` covers the queue.

@@ -7,10 +7,10 @@ A node now reserves the amount and the fee of each pending transfer, and answers
 another fee. The tester's run passes. `a_node_admits_only_the_transfers_whose_fees_the_sender_can_pay_together` shows it. A sender that
 relies on a credit that has not committed must retry. Chains without a fee are unaffected.
 
-## What is still open
+## What remained in 0.5.0
 
 A peer's stream bypasses admission, and a sender can empty its account through one node while another holds its transfers.
-`a_leader_proposes_only_those_transfers_of_a_peer_that_the_sender_can_pay_for` is expected to fail.
+`a_leader_proposes_only_those_transfers_of_a_peer_that_the_sender_can_pay_for` was expected to fail.
 
 The same reservation at the proposer cannot simply omit a transfer. It is still valid in the committed state, so its origin would complain,
 and a sender that refills its account in each block could replace honest leaders.
@@ -47,3 +47,47 @@ that empties the account through another node.
 The cause is that a block is ordered before its ancestors execute, while a transfer may spend the whole balance. So the fix belongs in execution: a reserve, which a transfer
 may not spend while its sender has others in the last few blocks, and against which proposers count only fees. That changes which transfers succeed, so it needs a protocol version and
 its own design.
+
+## The fix
+
+That conclusion was wrong. Execution cannot know what a proposer will add after a sweep, so every rule of execution still needs the proposer to count and to omit.
+
+| Rule of execution | Why it was not built |
+| --- | --- |
+| A debt | An empty account is abandoned, and never pays it |
+| All fees of a block before its amounts | It does nothing for the next dozen blocks, and a checker would need the block boundaries, which the log lacks |
+| A reserve | A sender with 10,000 transfers a second has 4,000 in flight. A reserve of that many fees exceeds most balances, so the exception for a whole balance becomes the rule, and the proposer counts amounts anyway |
+| A sweep that waits for some blocks | The same, and it delays the sweep |
+
+So the fourth variant above was completed instead, and execution is unchanged. [The manual](../../docs/flow-control.md#paid-blocks) has the rules. Each counterexample has a scenario in
+`crates/simulator/tests/scenarios/unpaid_transfers.rs` or a test of the mempool.
+
+| Counterexample | Answer |
+| --- | --- |
+| *k* fees take *k* slots | The proposer counts amounts, also those of an earlier leader's blocks |
+| The balance moves out and in | The origin counts all logged debits since it sent the transfer, whatever was credited |
+| A sweep counts at the proposer, and expires | The proposer omits what expires within 125 ms. Short lifetimes were a further way to unpaid slots |
+| A sweep counts at the proposer, and is rejected | The origin counts the amount of a rejected entry |
+| A leader replays old transfers | Only new log entries count |
+| The transfers fill an honest origin's credit | The notice frees it after one commit. Without notices, the scenario with a second client at 1,000 transfers/s fails |
+| Evicted transfers stay in the lane | The proposer drops all of the sender's, and the origin waits for the notice or for its resend time. On the log's evidence alone, one overdraft in each block would let a sender overfill an honest lane |
+| A batch of overdrafts takes one commit each | A transfer counts only with its fee if the uncommitted credits cannot fund it |
+| A stake change lowers the balance unseen | Both sides count stake changes |
+
+Without the origin's evidence, four scenarios fail, three of them with 29 to 71 complaints and inclusion requests. On four processes, ten senders that spent their balance on every node
+put 2,220 transfers into blocks for 20 entries. In ten runs with the fix, blocks held exactly the log's entries.
+
+**Cost.** A throwaway program filled blocks of 10,000 transfers from distinct senders among a million accounts, with 12 blocks uncommitted. The figures are the ns of the leader's payload thread for each transfer.
+
+| Version | Host | Receive | Fill | Commit |
+| --- | --- | --- | --- | --- |
+| Without the rule | Busy | 1,330 to 1,530 | 160 to 200 | 35 |
+| One transfer at a time | Busy | 1,480 to 1,580 | 2,360 to 2,400 | 240 to 280 |
+| Batches of 64 with a prefetch, and credits summed only for an overdraft | Busy | 1,770 to 1,920 | 1,340 to 1,470 | 160 |
+| The same | Idle | 860 to 960 | 670 to 820, and 120 to 160 without the rule | 70 to 100 |
+| Without the rule | Busier | 1,770 to 1,930 | 170 to 240 | 20 |
+| **No second check on receipt from a validator** | Busier | 430 to 510 | 1,600 to 1,650 | 150 |
+| The same with an account fee, which also reads the recipient | Busier | 460 to 510 | 2,170 to 2,470 | 160 |
+
+The thread thus works about 8% more, or 40% more with an account fee. The look-ups have moved into the building of the payload, which takes about 6 ms longer for 10,000 transfers on the idle host. A chain without a fee
+skips all of it. No run at the peak rate had a fee.
