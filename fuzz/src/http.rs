@@ -27,6 +27,7 @@ struct RunningNode {
 static NODE: LazyLock<RunningNode> = LazyLock::new(|| {
     let spec = NetworkSpec {
         application: None,
+        protocol_version: Default::default(),
         chain_name: "fuzz".into(),
         keys: KEYS,
         parameters: Parameters { epoch_duration_ms: 2000, ..Parameters::default() },
