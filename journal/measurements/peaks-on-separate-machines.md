@@ -11,3 +11,4 @@ One machine has a fifth of a core for each of 150 validators, and no wide-area T
 The first needs 220 hosts, and the others 170 of them.
 
 After the remedies, 170 hosts show whether the leader now has idle time at 100,000/s, what a leader's failure and an overload cost there, and whether clients avoid the slow nodes soon enough.
+A third cluster checks the remedies for what that one showed, and the reference run after all of these changes.
