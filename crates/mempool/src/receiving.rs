@@ -65,7 +65,12 @@ impl Mempool {
         for transactions in [&mut segment.urgent, &mut segment.transactions] {
             transactions.retain(|transaction| transaction.body.expires_at_ms <= max_expiry_ms);
         }
-        self.unverified_queue.add_segment(route, segment, self.get_capacity(conditions));
+        self.unverified_queue.add_segment(
+            route,
+            segment,
+            self.get_capacity(conditions),
+            conditions.now,
+        );
     }
 
     pub(crate) fn remove_completed_inclusion_requests(&mut self, now: Duration) {
@@ -82,7 +87,7 @@ impl Mempool {
         // A proposer that is behind keeps no copy of what a block has. If that block is orphaned, the
         // origin resends the item.
         let has_backlog = self.unverified_queue.count_items() > self.tuning.max_job_length;
-        self.unverified_queue.take_job(&self.chain_id, |lane_id, item| {
+        self.unverified_queue.take_job(&self.chain_id, conditions.now, |lane_id, item| {
             let id = item.get_id();
             let is_redundant = match lane_id.0.purpose {
                 Purpose::Propose if !has_backlog => self.proposed.has_held_item(&id),

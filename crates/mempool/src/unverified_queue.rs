@@ -3,6 +3,7 @@
 //! Dropping one is safe, since its origin resends it until a block acknowledges it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use handoff_types::{Barrier, ChainId, HashedTransaction, PublicKey, Transaction};
 
@@ -25,7 +26,10 @@ impl<T> Batch<T> {
 
 pub struct UnverifiedQueue {
     tuning: FlowTuning,
-    queue: FairQueue<Item<Transaction>>,
+    /// Each item has the time of its arrival.
+    queue: FairQueue<(Item<Transaction>, Duration)>,
+    /// The mean time for which the validators' items in the last job had waited.
+    delay: Duration,
     /// How many more of each unstaked peer's transactions may be at the verifier. Each valid one
     /// adds two, so invalid ones waste at most as much work as valid ones have used.
     allowances: BTreeMap<PublicKey, usize>,
@@ -33,18 +37,34 @@ pub struct UnverifiedQueue {
 
 impl UnverifiedQueue {
     pub(crate) fn new(tuning: FlowTuning) -> Self {
-        Self { tuning, queue: FairQueue::new(tuning), allowances: BTreeMap::new() }
+        Self {
+            tuning,
+            queue: FairQueue::new(tuning),
+            delay: Duration::ZERO,
+            allowances: BTreeMap::new(),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
         self.queue.count_lanes() == 0
     }
 
+    /// Returns how long validators' items wait here, which is 0 unless the verifier is behind.
+    pub fn get_delay(&self) -> Duration {
+        if self.is_empty() { Duration::ZERO } else { self.delay }
+    }
+
     pub(crate) fn count_items(&self) -> usize {
         self.queue.count_values()
     }
 
-    pub(crate) fn add_segment(&mut self, route: Route, segment: Segment, capacity: Capacity) {
+    pub(crate) fn add_segment(
+        &mut self,
+        route: Route,
+        segment: Segment,
+        capacity: Capacity,
+        now: Duration,
+    ) {
         let Segment { barriers, mut urgent, mut transactions } = segment;
         let is_change = |transaction: &mut Transaction| transaction.body.action.is_stake_change();
         let changes = urgent
@@ -60,7 +80,7 @@ impl UnverifiedQueue {
                 let lane_id = (route, class);
                 let items = Batch { lane_id, barriers, transactions }.into_items().map(|item| {
                     let weight = item.compute_weight(&self.tuning);
-                    (item, weight)
+                    ((item, now), weight)
                 });
                 self.queue.push_values(lane_id, items, capacity);
             }
@@ -87,9 +107,11 @@ impl UnverifiedQueue {
     pub(crate) fn take_job(
         &mut self,
         chain_id: &ChainId,
+        now: Duration,
         mut needs_verification: impl FnMut(LaneId, &Item<&HashedTransaction>) -> bool,
     ) -> Vec<Batch<HashedTransaction>> {
         let (mut batches, mut free_count) = (Vec::new(), self.tuning.max_job_length);
+        let (mut total_delay, mut staked_count) = (Duration::ZERO, 0);
         let turn_length = free_count.div_ceil(self.queue.count_lanes().max(1));
         self.queue.serve_lanes(|lane_id @ (route, _), lane| {
             let mut unlimited = usize::MAX;
@@ -100,7 +122,11 @@ impl UnverifiedQueue {
             };
             let length = turn_length.min(free_count).min(*allowance).min(lane.count_values());
             let (mut barriers, mut raw_transactions) = (Vec::new(), Vec::with_capacity(length));
-            for item in std::iter::from_fn(|| lane.pop_if(|_| true)).take(length) {
+            for (item, arrived_at) in std::iter::from_fn(|| lane.pop_if(|_| true)).take(length) {
+                if route.is_staked {
+                    (total_delay, staked_count) =
+                        (total_delay + now.saturating_sub(arrived_at), staked_count + 1);
+                }
                 match item {
                     Item::Barrier(barrier) => barriers.push(barrier),
                     Item::Transaction(transaction) => raw_transactions.push(transaction),
@@ -118,6 +144,7 @@ impl UnverifiedQueue {
             }
             free_count > 0
         });
+        self.delay = total_delay / staked_count.max(1);
         batches
     }
 }

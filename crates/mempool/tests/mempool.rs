@@ -303,6 +303,26 @@ fn a_flood_from_unstaked_peers_wastes_little_verification_and_leaves_a_validator
 }
 
 #[test]
+fn only_a_backlog_of_validators_counts_as_a_delay_of_the_verification() {
+    let transfer = sign_transfers(1, 0..1).remove(0).into_transaction();
+    let (now, job_length) = (Duration::from_secs(1), TUNING.max_job_length);
+    for (is_staked, count, expected) in [
+        (true, job_length, Duration::ZERO),
+        (true, 2 * job_length, now),
+        (false, 2 * job_length, Duration::ZERO),
+    ] {
+        let mut mempool = create_mempool(0);
+        mempool.receive_segment(
+            build_route(1, is_staked),
+            vec![transfer.clone(); count].into(),
+            FUNDED,
+        );
+        mempool.take_verification_job(Conditions { now, ..FUNDED });
+        assert_eq!(mempool.unverified_queue.get_delay(), expected, "{count} transfers");
+    }
+}
+
+#[test]
 fn false_inclusion_requests_cost_bounded_memory_and_do_not_displace_the_nonce_of_a_validator() {
     let mut mempool = create_mempool(0);
     let mut randomness = Randomness::from_seed(1);

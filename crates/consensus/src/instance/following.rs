@@ -45,12 +45,12 @@ impl Consensus {
 
     /// Lists the validators that should have this node's transactions: the leader, and whoever may
     /// take over within the time that a transaction needs to reach it.
-    pub fn list_expected_proposers(&self, with_standbys: bool) -> Vec<ValidatorIndex> {
+    pub fn list_expected_proposers(&self, standby_count: usize) -> Vec<ValidatorIndex> {
         let Leadership { term, successor, standbys, .. } = &self.leadership;
         let has_timed_out = self.view_change.has_timed_out(*term);
         let replacement = has_timed_out.then(|| self.leadership.find_replacement()).flatten();
         let leaders = [self.get_leader(), *successor, replacement].into_iter().flatten();
-        leaders.chain(standbys.iter().copied().filter(|_| with_standbys)).collect()
+        leaders.chain(standbys.iter().copied().take(standby_count)).collect()
     }
 
     /// Follows the certificates into a new term. Call it after adopting any certificate.

@@ -112,7 +112,9 @@ impl Consensus {
         safety: &SafetyRules,
         now: Duration,
     ) -> ConsensusMessage {
-        let can_lead = self.find_voting_record(safety).is_some();
+        let has_recovered = self.find_voting_record(safety).is_some();
+        // A successor proposes only once it has all ancestors of its block.
+        let can_lead = has_recovered && !self.core.lacks_committed_block();
         // The pings that have waited through a stall precede the poll that records it.
         let available_since = self.available_since.filter(|_| !self.has_stalled(now));
         let available_ms = now.saturating_sub(available_since.unwrap_or(now)).as_millis();
@@ -127,7 +129,7 @@ impl Consensus {
                 .try_into()
                 .unwrap_or(u16::MAX),
             available_ms: can_lead.then_some(available_ms.try_into().unwrap_or(u16::MAX)),
-            can_sign: can_lead && self.own_votes.can_sign(now),
+            can_sign: has_recovered && self.own_votes.can_sign(now),
             clock: Default::default(),
         }
     }

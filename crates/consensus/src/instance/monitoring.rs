@@ -194,7 +194,9 @@ impl Consensus {
         let has_recovered = self.find_voting_record(safety).is_some();
         // Voters do not dispute a handover that skips a validator which finds itself slow.
         let is_slow = |index| self.health[index].vote_delay > self.condition.max_vote_delay;
-        let is_available = has_recovered && !self.outbox.own_index.is_some_and(is_slow);
+        let is_available = has_recovered
+            && !self.core.lacks_committed_block()
+            && !self.outbox.own_index.is_some_and(is_slow);
         self.available_since = is_available.then_some(self.available_since.unwrap_or(now));
         let deadline = self.outbox.deadline.take().unwrap_or(now);
         self.condition.record_lateness(now.saturating_sub(deadline));

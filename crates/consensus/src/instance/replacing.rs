@@ -16,7 +16,7 @@ impl Consensus {
             || now >= self.monitor.term_started_at + self.context.tuning.short_term_duration
     }
 
-    /// Records how long this leader has waited for a payload.
+    /// Records how long this leader has waited for a payload, or its streams for their verification.
     pub fn record_build_delay(&mut self, delay: Duration) {
         self.resignation.build_delay = delay;
     }

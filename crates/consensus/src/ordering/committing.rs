@@ -16,6 +16,15 @@ impl OrderingCore {
         (self.boundary, self.next_proposer) = (boundary, None);
     }
 
+    /// Whether a committed block has yet to arrive.
+    pub(crate) fn lacks_committed_block(&self) -> bool {
+        let target = self.get_certificates().commit.as_ref().map(Certificate::get_target);
+        target.is_some_and(|target| match self.tree.find_path((target.round, target.block_hash)) {
+            Ok(path) => path.iter().any(|node| node.payload.is_none()),
+            Err(error) => matches!(error, super::tree::PathError::Missing(_)),
+        })
+    }
+
     /// Returns the blocks up to the highest commit certificate for which the tree has all of them. So
     /// a node whose payloads lag behind its certificates keeps committing.
     pub(crate) fn find_decided_blocks(&self) -> Option<CommittedBlocks> {

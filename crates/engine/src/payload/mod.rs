@@ -220,7 +220,13 @@ impl PayloadActor {
         self.is_reported_available = self.mempool.has_payload();
         let (queued_count, job_count) = (self.mempool.count_queued(), self.job_count);
         tracing::trace!(bytes = payload.get_size(), queued_count, job_count, "built a payload");
-        BuiltPayload { payload, compressed, has_more_items: self.is_reported_available }
+        let verification_delay = self.mempool.unverified_queue.get_delay();
+        BuiltPayload {
+            payload,
+            compressed,
+            has_more_items: self.is_reported_available,
+            verification_delay,
+        }
     }
 
     fn notify_resolutions(&mut self, host: &mut dyn Host) {

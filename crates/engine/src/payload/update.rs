@@ -112,4 +112,6 @@ pub struct BuiltPayload {
     /// The compressed bytes are present if the payload will probably travel as shards.
     pub compressed: Option<Vec<u8>>,
     pub has_more_items: bool,
+    /// How long the streams now wait for the verifier.
+    pub verification_delay: Duration,
 }

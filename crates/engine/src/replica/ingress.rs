@@ -58,7 +58,7 @@ impl Replica {
 
     pub(super) fn hold_early_message(&mut self, sender: Sender, message: Message, host: &dyn Host) {
         if sender.is_validator() {
-            let is_proposer = self.list_proposers(true).contains(&sender.identity);
+            let is_proposer = self.list_proposers(usize::MAX).contains(&sender.identity);
             self.limits.hold_early_message(sender, message, is_proposer, host.get_time().monotonic);
         }
     }

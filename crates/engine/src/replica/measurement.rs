@@ -59,7 +59,7 @@ impl Replica {
         let max_round_trip = consensus.get_near_round_trip();
         let vote_delay = self.localities.update_vote_delay(consensus.get_own_vote_delay());
         let vote_delay_ms = vote_delay.as_millis().try_into().unwrap_or(u16::MAX);
-        let (proposers, mut peers) = (self.list_proposers(true), host.list_peers());
+        let (proposers, mut peers) = (self.list_proposers(usize::MAX), host.list_peers());
         peers.sort_by_key(|peer| !proposers.contains(peer));
         let Some((anchor, peers)) =
             self.localities.update_own_anchor(by_identity, max_round_trip, &peers, now)

@@ -43,14 +43,14 @@ impl PayloadLink {
 
 impl Replica {
     /// Lists the nodes that propose now or are about to, in either live epoch.
-    pub(super) fn list_proposers(&self, with_standbys: bool) -> Vec<PublicKey> {
+    pub(super) fn list_proposers(&self, standby_count: usize) -> Vec<PublicKey> {
         let open_epochs = self
             .epochs
             .iter()
             .filter(|live| self.epochs.next.is_none() || !live.consensus.has_reached_boundary());
         let indices = open_epochs.flat_map(|live| {
             live.consensus
-                .list_expected_proposers(with_standbys)
+                .list_expected_proposers(standby_count)
                 .into_iter()
                 .map(|index| live.get_identity(index))
         });
@@ -61,7 +61,7 @@ impl Replica {
     }
 
     pub(super) fn is_proposer(&self) -> bool {
-        self.list_proposers(true).iter().any(|proposer| self.keyring.has_identity(proposer))
+        self.list_proposers(usize::MAX).iter().any(|proposer| self.keyring.has_identity(proposer))
     }
 
     /// `command` must be verified.
@@ -86,9 +86,10 @@ impl Replica {
     pub(super) fn update_payload_actor(&mut self, host: &mut dyn Host) {
         let nonce = self.resumption.sample_nonce(&self.safety, &mut self.randomness);
         self.payloads.events.extend(nonce.map(ReplicaEvent::NonceSampled));
-        // Under load, redundant copies would cost capacity. A standby gets its own when it leads.
+        // Under load, redundant copies cost capacity. The second standby gets its own when it leads.
         self.payloads.is_loaded = self.block_sizer.is_loaded(host.get_time().monotonic);
-        let mut proposers = self.list_proposers(!self.payloads.is_loaded);
+        let mut proposers =
+            self.list_proposers(if self.payloads.is_loaded { 1 } else { usize::MAX });
         self.streams.subscribers.announce_proposers(&proposers, host);
         let own_identity = proposers.extract_if(.., |peer| self.keyring.has_identity(peer)).last();
         for proposer in self.streams.upstreams.iter_proposers() {
@@ -152,7 +153,8 @@ impl Replica {
             PayloadEvent::Available => self.payloads.has_items = true,
             PayloadEvent::Built(built) => {
                 if let NextPayload::Requested { at } = self.payloads.next_payload {
-                    self.epochs.get_open_mut().consensus.record_build_delay(now.saturating_sub(at));
+                    let delay = now.saturating_sub(at).max(built.verification_delay);
+                    self.epochs.get_open_mut().consensus.record_build_delay(delay);
                 }
                 self.payloads.has_items = built.has_more_items;
                 self.payloads.has_backlog = built.has_more_items;
