@@ -192,6 +192,19 @@ fn an_outdated_node_learns_the_version_after_a_restart_and_from_a_snapshot() -> 
     wait_for_activation(&mut simulation)?;
     wait_for_handoffs(&mut simulation, 2)?;
     simulation.inject_fault(&[10], Fault::Kill, Duration::ZERO)?;
+    // With blocks, the last two nodes would reach epoch 1 and learn the version as node 10 does.
+    simulation.set_filter(|packet| {
+        let has_blocks = matches!(
+            packet.content,
+            Content::Consensus(
+                handoff_engine::Message::Blocks(_) | handoff_engine::Message::Committed(_)
+            ) | Content::Sync(handoff_sync::Message::Response {
+                response: handoff_sync::Response::Blocks(_),
+                ..
+            })
+        );
+        drop_if(has_blocks && packet.recipient >= 11)
+    });
     simulation.start_node(11)?;
     let observer = simulation.add_observer()?;
     for (node, expected_epoch) in [(10, 1), (11, 0), (observer, 0)] {
