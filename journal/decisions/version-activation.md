@@ -47,3 +47,10 @@ Clients use only the other 17. CPU time and syncs cost nothing here.
 | Activating handoff | 394 | 442 | 397 | 395 | 421 | 396 | 439 |
 
 The longest commit gap was 99 to 104 ms in all runs. The slower seeds also have a higher p50, so the likely cause is that a quorum without those three reaches a farther region.
+
+On real processes, 12 validators on a busy host upgraded in random order, and one went back once. Two never upgraded, and one had a remote signer, whose old program alone prevented the selection.
+In 12 runs, nodes were killed or went back in `frozen`, in `key_committed` or in the tail. No acknowledged transfer was lost, and submissions failed only while every node was down.
+The old program's light client, `audit`, receipts and balance proofs verified after the activation, and `recover` restarted the chain from reports of both programs.
+Three of the runs had the real version 6, and the others a version that only changed the epoch state's encoding. A chain of 0.5.0 that was killed in each phase continued through version 5 to 6.
+
+The simulator found no violation in 765 seeds with an upgrade (37,000,002 on, every fourth) and in 483 consecutive seeds (37,100,000 on).
