@@ -40,10 +40,25 @@ A store's snapshot is a day old, so a node must fetch differences from its peers
 other versions. The store is read from the last chunk and the peers from the first, which needs no timeout and no choice between them. A store alone therefore starts no node.
 
 To publish a change, a node needs the version in the store. Its own increments would be three times a state each day, and fingerprints do not help when nearly every page has changed. So it downloads that version, which
-also finds damage. Uploads and stored bytes fall to 10 of 48 bytes for each account when every balance changes, and the downloads remain one state a day for one node.
+also finds damage. Uploads and stored bytes fall to at most 10 of 48 bytes for each account when every balance changes, and the downloads remain one state a day for one node.
 
 `recover report` lists the pruned subtrees, since a request for each would take hours for a year's 1.9 million. A name has the subtree's root, so a listed object is of this history. Listed but unread ones are `unverified_positions`, as on a disk.
 
 ## Measurements
 
-MEASUREMENTS
+`docs/catch-up.md` has the two runs with 200 million accounts. In the first, the node was killed 30 s after its download, before the shared disk had taken its base, and so fetched 9.7 GB again in 32 s.
+
+While three validators served the download, the medians of the p50 and the p99 in windows of 100 ms were 40 and 59 ms in the first run, and 36 and 52 ms in the second. Afterwards they were 37 and 54 ms, and 34 and 50 ms. The longest p99 during
+the download was 152 ms in the second run. In the first it was 6.9 s, with stalls as in the seconds before, when the validators' [first bases](incremental-snapshots.md) were due.
+
+These are from a host with a load average of 70 to 130:
+
+| Case | Result |
+| --- | --- |
+| 10 million accounts, an empty disk | Serving after 1.9 s, with 481 MB from three peers |
+| The same with a directory store | 1.9 s, with 1,636 of 2,454 chunks from the store and 167 MB from the peers |
+| 10 million accounts, 1 million missed transfers | 2.0 s, with 125 MB, which include the replay window |
+| `scenarios/catch_up.toml` at 4,000/s: before; after | 503 and 612 ms; 616 and 538 ms |
+| The same at 20,000/s | 569 and 1,346 ms; 949 and 1,045 ms |
+
+The last two rows alternated, and their differences are within that host's noise.

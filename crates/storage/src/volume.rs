@@ -19,6 +19,9 @@ use crate::{Disk, DiskFile, StorageError};
 const TEMPORARY_SUFFIX: &str = ".tmp";
 /// Long writes start writeback at this interval, so that no burst delays the journal's syncs.
 pub const WRITEBACK_BYTES: u64 = 256 << 10;
+/// A file that can be recomputed is synced at this interval. Otherwise its writes queue in the device
+/// ahead of the journal's, if they are faster than the device.
+const BACKGROUND_SYNC_BYTES: u64 = 8 << 20;
 pub const PAGE_BYTES: u64 = 4096;
 /// A file that can be recomputed leaves this much space, or its own size if that is less, for the
 /// journal and the history.
@@ -177,6 +180,9 @@ impl Volume {
                 return Err(std::io::ErrorKind::StorageFull.into()).with_path(&file.path);
             }
             file.write_paced(offset, part.as_ref())?;
+            if self.is_isolated && offset / BACKGROUND_SYNC_BYTES < end / BACKGROUND_SYNC_BYTES {
+                self.mutate(&file.path, || file.file.sync())?;
+            }
             offset = end;
         }
         // The file has its temporary name.
