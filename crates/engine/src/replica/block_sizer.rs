@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use handoff_consensus::TuningProfile;
 use handoff_mempool::FlowTuning;
+use handoff_types::limits::MAX_PAYLOAD_BYTES;
 
 const TUNING: FlowTuning = FlowTuning::DEFAULT;
 const TRANSFER_BYTES: usize = 165;
@@ -93,14 +94,17 @@ impl BlockSizer {
         // The time in which the previous payload was built counts toward this one. Another leader
         // began its last payload no earlier than its last block but one.
         let previous_block_at = self.recent_counts.iter().rev().nth(1).map(|(at, _)| *at);
-        let since =
-            self.granted_until.replace(now).or(previous_block_at).unwrap_or(self.last_block_at);
+        let since = self.granted_until.or(previous_block_at).unwrap_or(self.last_block_at);
         // A commit can make a block due before the time that its limit had assumed.
         let span = now.saturating_sub(since.min(self.last_block_at)).min(TUNING.max_link_delay);
         let min_rate =
             if growth < TUNING.max_rate_growth { 0.0 } else { TUNING.initial_bytes_per_second };
         let rate = (self.burst_bytes_per_second * self.compute_decay(now)).max(min_rate);
         let limit_bytes = (rate * span.as_secs_f64() * growth) as usize;
+        // The time that no block can cover remains for the next, which follows a full block sooner.
+        let unused_share =
+            limit_bytes.saturating_sub(MAX_PAYLOAD_BYTES) as f64 / limit_bytes.max(1) as f64;
+        self.granted_until = Some(now.saturating_sub(span.mul_f64(unused_share)));
         if limit_bytes <= 2 * TUNING.min_block_bytes {
             self.small_block_delay = (7 * self.small_block_delay + commit_delay) / 8;
         }
@@ -179,6 +183,19 @@ mod tests {
             count
         }));
         assert!(counts[9] >= 10_000, "{counts:?}");
+    }
+
+    /// The intervals are the pacer's, which are shorter after a nearly full block.
+    #[test]
+    fn a_backlog_grows_the_blocks_until_all_are_full() {
+        let (mut sizer, mut now, mut sizes) = (BlockSizer::default(), Duration::ZERO, Vec::new());
+        while now < 10 * SECOND {
+            let bytes = sizer.update_limit(Duration::ZERO, TIMEOUT, now).min(MAX_PAYLOAD_BYTES);
+            sizer.record_block(bytes / TRANSFER_BYTES, now);
+            sizes.push(bytes);
+            now += Duration::from_millis(if bytes > MAX_PAYLOAD_BYTES * 2 / 3 { 25 } else { 75 });
+        }
+        assert_eq!(sizes.last_chunk(), Some(&[MAX_PAYLOAD_BYTES; 10]));
     }
 
     #[test]
