@@ -67,6 +67,16 @@ impl Reservations {
     }
 }
 
+/// The block for which transactions are counted.
+#[derive(Clone, Copy)]
+enum Target {
+    /// The payload that is being filled.
+    Payload,
+    /// Another proposer's block. Its transactions count even if this node's state does not show their
+    /// fees, since that proposer may have executed a credit that is still uncommitted here.
+    Ancestor { timestamp_ms: u64 },
+}
+
 /// Why a proposer omits a transaction.
 enum Omission {
     /// The debits before it may leave its sender without the fee.
@@ -129,7 +139,8 @@ impl FeeBudget {
             for (transactions, digests) in
                 payload.transactions.chunks(CHECK_BATCH_LENGTH).zip(digests)
             {
-                self.reserve_batch(transactions, digests, header.timestamp_ms, conditions);
+                let target = Target::Ancestor { timestamp_ms: header.timestamp_ms };
+                self.reserve_batch(transactions, digests, target, conditions);
             }
             self.counted_blocks.push((header.clone(), std::mem::take(&mut self.reservations)));
         }
@@ -149,10 +160,9 @@ impl FeeBudget {
         exhausted_senders: &mut Vec<AccountPrefix>,
         conditions: Conditions,
     ) -> usize {
-        let (start, time_ms) =
-            (self.checked_digests.len(), conditions.time_ms + conditions.min_lifetime_ms);
+        let (start, target) = (self.checked_digests.len(), Target::Payload);
         let omissions =
-            self.reserve_batch(&transactions[start..], &digests[start..], time_ms, conditions);
+            self.reserve_batch(&transactions[start..], &digests[start..], target, conditions);
         let mut freed_bytes = 0;
         for (index, omission) in omissions.into_iter().rev() {
             digests.remove(start + index);
@@ -166,15 +176,19 @@ impl FeeBudget {
         freed_bytes
     }
 
-    /// Counts `transactions` for a block at `time_ms`, and returns the indices of the omitted ones.
+    /// Counts `transactions` for `target`, and returns the indices of the omitted ones.
     /// Each step is a pass over the batch, so that its cache misses overlap.
     fn reserve_batch(
         &mut self,
         transactions: &[Transaction],
         digests: &[Hash],
-        time_ms: u64,
+        target: Target,
         conditions: Conditions,
     ) -> Vec<(usize, Omission)> {
+        let time_ms = match target {
+            Target::Payload => conditions.time_ms + conditions.min_lifetime_ms,
+            Target::Ancestor { timestamp_ms } => timestamp_ms,
+        };
         let state = conditions.state;
         if transactions.first().is_none_or(|transaction| state.get_cost(transaction).is_none()) {
             return Vec::new();
@@ -192,7 +206,7 @@ impl FeeBudget {
         let results =
             transactions.iter().zip(are_executable).map(|(transaction, is_executable)| {
                 match is_executable {
-                    true => self.reserve_cost(transaction, conditions),
+                    true => self.reserve_cost(transaction, target, conditions),
                     false => Err(Omission::Invalid),
                 }
             });
@@ -207,24 +221,33 @@ impl FeeBudget {
         self.credits.get_sum(account)
     }
 
-    /// Counts `transaction` after the earlier ones, unless its fee may be unpaid. Whatever it counts must
-    /// get a log entry, since only those show an origin that an omission was justified.
+    /// Counts `transaction` after the earlier ones, unless it is for the payload and its fee may be unpaid.
+    /// Whatever it counts must get a log entry, or follow entries that leave its sender without the fee,
+    /// since only those show an origin that an omission was justified.
     fn reserve_cost(
         &mut self,
         transaction: &Transaction,
+        target: Target,
         conditions: Conditions,
     ) -> Result<(), Omission> {
         let (state, sender) = (conditions.state, AccountPrefix::from(&transaction.body.sender));
         let Some(cost) = state.get_cost(transaction) else { return Ok(()) };
-        state.check_transaction(transaction).map_err(|refusal| match refusal {
-            Refusal::UnpaidFee { .. } => Omission::SenderExhausted,
-            _ => Omission::Invalid,
-        })?;
+        let can_omit = matches!(target, Target::Payload);
+        match state.check_transaction(transaction) {
+            Ok(()) => {}
+            Err(
+                Refusal::UnpaidFee { .. }
+                | Refusal::UnknownSender(_)
+                | Refusal::FreeEntryLimit { .. },
+            ) if !can_omit => {}
+            Err(Refusal::UnpaidFee { .. }) => return Err(Omission::SenderExhausted),
+            Err(_) => return Err(Omission::Invalid),
+        }
         let (debit, credit) = match state.get_spending(transaction) {
             // A stake change may be free, and a block has few of them.
             None => (cost.compute_max_debit(), 0),
             Some(Spending { max_debit, balance_after_fee: Amount(spendable) }) => {
-                if self.debits.get_sum(sender) > spendable {
+                if can_omit && self.debits.get_sum(sender) > spendable {
                     return Err(Omission::SenderExhausted);
                 } else if max_debit > cost.fee {
                     (max_debit.0, cost.amount.0)

@@ -7,14 +7,12 @@
 use std::time::Duration;
 
 use foldhash::HashSet;
-use handoff_types::limits::{
-    MAX_BARRIERS_PER_BLOCK, MAX_KEY_PROOFS_PER_BLOCK, MAX_STAKE_CHANGES_PER_BLOCK,
-};
+use handoff_types::limits::{MAX_KEY_PROOFS_PER_BLOCK, MAX_STAKE_CHANGES_PER_BLOCK};
 use handoff_types::{Barrier, Hash, Payload, get_encoded_size};
 
 use crate::budget::FeeBudget;
 use crate::fair_queue::{Capacity, FairQueue};
-use crate::notices::{ExhaustedSenders, append_notices};
+use crate::notices::{ExhaustedSenders, MAX_STREAM_BARRIERS, append_notices};
 use crate::proposed::ProposedBlocks;
 use crate::{Class, CommittedState, Conditions, FlowTuning, Item, LaneId};
 
@@ -133,7 +131,7 @@ impl ProposalQueue {
                                 && count_key_proofs(item) <= free_proof_count;
                             let is_barrier = matches!(item, Item::Barrier(_));
                             has_capacity
-                                && !(is_barrier && payload.barriers.len() == MAX_BARRIERS_PER_BLOCK)
+                                && !(is_barrier && payload.barriers.len() == MAX_STREAM_BARRIERS)
                         })
                 {
                     let id = item.get_id();

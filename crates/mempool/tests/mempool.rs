@@ -777,6 +777,55 @@ fn a_debit_counts_until_its_block_is_executed_or_orphaned_whoever_proposed_it() 
     }
 }
 
+/// The state before the credit that leads to [`SingleFeeState`].
+struct UncreditedState;
+
+impl CommittedState for UncreditedState {
+    fn get_chain_time_ms(&self) -> u64 {
+        0
+    }
+
+    fn find_position(&self, _: &TransactionId) -> Option<Position> {
+        None
+    }
+
+    fn check_transaction(&self, _: &Transaction) -> Result<(), Refusal> {
+        Err(Refusal::UnpaidFee { balance: Amount(0), fee: Amount(1) })
+    }
+
+    fn get_spending(&self, _: &Transaction) -> Option<Spending> {
+        Some(Spending { max_debit: Amount(1), balance_after_fee: Amount(0) })
+    }
+
+    fn get_cost(&self, transaction: &Transaction) -> Option<Cost> {
+        SingleFeeState.get_cost(transaction)
+    }
+}
+
+/// The previous leader had executed the sender's credit when it proposed the debits, and this one has not.
+#[test]
+fn a_debit_counts_if_its_proposer_had_a_newer_state() {
+    let mut mempool = create_mempool(0);
+    let transfers = sign_transfers(1, 0..2).into_iter().map(VerifiedTransaction::into_transaction);
+    mempool.record_proposal(&build_block(1, Vec::from_iter(transfers).into()), Duration::ZERO);
+    propose_block(&mut mempool, 2, Conditions { state: &UncreditedState, ..SINGLE_FEE });
+    let now = BOUND.block_interval;
+    enqueue_with_fee(&mut mempool, sign_transfers(1, 10..20), now);
+    let block = propose_block(&mut mempool, 3, Conditions { now, ..SINGLE_FEE });
+    assert_eq!(block.payload.transactions.len(), 0, "the block has an unpaid transfer");
+}
+
+#[test]
+fn a_block_has_a_notice_although_a_peer_has_queued_more_barriers_than_fit() {
+    let mut mempool = create_mempool(0);
+    let barriers =
+        (0..5000_u128).map(|index| (Class::Urgent, Item::Barrier(Barrier(index.to_le_bytes()))));
+    mempool.enqueue_items(build_route(2, false), barriers, SINGLE_FEE);
+    enqueue_with_fee(&mut mempool, sign_transfers(1, 0..2), Duration::ZERO);
+    let block = propose_block(&mut mempool, 1, SINGLE_FEE);
+    assert!(block.payload.barriers.ends_with(&build_notice_block().payload.barriers));
+}
+
 /// A state with a fee, which refuses the transactions with an odd nonce.
 struct OddRefusalState;
 
@@ -896,6 +945,48 @@ fn a_standby_drops_what_a_notice_names_and_a_peer_cannot_forge_one() {
     verify_unverified_queue(&mut leader);
     let forged_block = propose_block(&mut leader, 1, SINGLE_FEE);
     assert_eq!(forged_block.payload.barriers, block.payload.barriers[1..]);
+}
+
+/// Returns whether an origin with a round trip of 200 ms complains about an honest leader, whose
+/// predecessor has omitted the origin's transfer and committed `block` in each of its last 16 rounds.
+fn complains_about_successor(block: &Block) -> bool {
+    let (interval, round_trip) = (Duration::from_millis(25), Duration::from_millis(200));
+    let timeout = Duration::from_millis(275) + round_trip;
+    let (mut origin, mut successor) = (create_mempool(100), create_mempool(0));
+    origin.submit_transactions(sign_transfers(1, 0..1), SINGLE_FEE);
+    assert_eq!(origin.take_sendable(SINGLE_FEE).0.len(), 1);
+    let mut bound = InclusionBound { timeout, block_interval: interval, ..Default::default() };
+    let mut arrival_times = vec![round_trip];
+    (1..80).any(|round| {
+        let conditions = Conditions { now: interval * round, ..SINGLE_FEE };
+        let now = conditions.now;
+        if arrival_times.contains(&now) {
+            enqueue_with_fee(&mut successor, sign_transfers(1, 0..1), now);
+        }
+        let (block, entry_count) = if round <= 16 {
+            (block.clone(), 0)
+        } else {
+            bound.term_started_at = interval * 16;
+            (propose_block(&mut successor, round.into(), conditions), usize::MAX)
+        };
+        for mempool in [&mut origin, &mut successor] {
+            commit_entries(mempool, &block, entry_count, now);
+        }
+        let report = origin.check_inclusion(bound, conditions);
+        // The predecessor's last block follows the arrival of each resend of its term.
+        if round > 16 && !report.resent_items.is_empty() {
+            arrival_times.push(now + round_trip);
+        }
+        report.lateness > Lateness::Timely
+    })
+}
+
+#[test]
+#[should_panic(expected = "expected no complaint about the honest successor")]
+fn an_invented_notice_causes_no_complaint_about_the_next_leader() {
+    assert!(!complains_about_successor(&build_block(1, Segment::default())));
+    let has_complained = complains_about_successor(&build_notice_block());
+    assert!(!has_complained, "expected no complaint about the honest successor");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! Each test has a sender that refutes one of the designs in `journal/bugs/unfunded-transfers-in-blocks.md`.
 
 use handoff_crypto::{SigningKey, hash_parts};
-use handoff_engine::Message;
+use handoff_engine::{ActorId, Message};
 use handoff_types::{Action, Amount, Channel, VerifiedTransaction, encode};
 
 use crate::admission::{create_lan_config, sign_action};
@@ -280,4 +280,28 @@ fn overdrafts_commit_together() -> Outcome {
         assert!(ids.iter().all(|id| network.simulation.get_model().positions.contains_key(id)));
         Ok(())
     })
+}
+
+/// A new leader's state can lack a credit after which its predecessor has already proposed a sweep.
+#[test]
+fn a_sweep_at_the_end_of_a_term_is_counted_by_the_next_leader() -> Outcome {
+    let mut config = Config { regions: Some(Regions::load_benchmark()), ..create_lan_config(7) };
+    config.chain.leader_term_rounds = 20;
+    let mut network = Network::start(config, 2 * SECOND)?;
+    let fault = Fault::SlowActor { actor_id: ActorId::Executor, max_delay: 3 * BLOCK_INTERVAL };
+    network.simulation.inject_fault(&[1, 3, 5], fault, INDEFINITELY)?;
+    let (owner, mut streams) = (network.get_owner(), Vec::new());
+    for step in 0..240_u8 {
+        let sender = SigningKey::from_seed(&[step; 32]);
+        let funding = network.sign_transfer(&owner, &sender, 100, LIFETIME_MS);
+        network.simulation.submit_transactions(0, vec![funding]);
+        let mut transfers = vec![network.sign_transfer(&sender, &owner, 100 - FEE, LIFETIME_MS)];
+        transfers.extend(network.sign_payments(&sender, 2));
+        streams.push((sender, transfers));
+        for (sender, transfers) in streams.iter().rev().take(30) {
+            network.inject_stream(sender, transfers.clone());
+        }
+        network.simulation.run_for(BLOCK_INTERVAL)?;
+    }
+    network.finish_test()
 }
