@@ -105,6 +105,22 @@ mod tests {
         assert!(decode::<Compressible<Vec<u8>>>(&bytes).is_err());
     }
 
+    /// The journal decompresses a stored frame into a larger buffer, so it could not read such a frame
+    /// even with a version of zstd that accepts it here.
+    #[test]
+    fn a_block_that_exceeds_the_window_of_its_frame_is_refused() {
+        const SINGLE_SEGMENT_FLAG: u8 = 0x20;
+        let mut randomness = Randomness::from_seed(1);
+        let payload = randomness.sample_bytes::<768>().repeat(2);
+        for (window_descriptor, is_accepted) in [(0, false), (8, true)] {
+            let mut frame = compress_payload(&payload);
+            frame[4] &= !SINGLE_SEGMENT_FLAG;
+            // These descriptors mean 1 KiB and 2 KiB.
+            frame.insert(5, window_descriptor);
+            assert_eq!(decompress_payload(&frame).is_ok(), is_accepted, "{window_descriptor}");
+        }
+    }
+
     #[test]
     fn only_a_payload_within_the_limit_is_decompressed() {
         let largest = vec![7; MAX_PAYLOAD_BYTES];

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use handoff_client::api::Recovery;
 use handoff_devnet::{LocalSigner, Signal};
 use handoff_node::files::{ConnectionKeyFile, PassphraseSource};
-use handoff_remote_signer::{Credentials, RemoteSigner};
+use handoff_remote_signer::{Credentials, LeaseState, RemoteSigner};
 use handoff_signer::{ConsensusKeyHolder, PrepareRequest, VoteOutcome, VoteRequest};
 use handoff_types::{Certificate, Epoch, Header, Term};
 
@@ -164,17 +164,30 @@ async fn a_second_node_gets_no_conflicting_signature_from_a_restarted_signer() -
         parent: root.quorum.clone(),
         ..Header::default()
     };
-    let prepare = PrepareRequest { path: vec![fork], highest: root.clone(), justification: None };
-    let vote = voter.request_vote(Epoch(0), VoteRequest::Prepare(prepare.into()));
-    let timeout = voter.request_vote(
-        Epoch(0),
-        VoteRequest::Timeout { term: Term(1), highest: root, previous: None },
-    );
-    wait_until(async || vote.get().is_some() && timeout.get().is_some()).await?;
-    assert!(matches!(vote.get(), Some(VoteOutcome::NotSigned)));
-    assert!(matches!(timeout.get(), Some(VoteOutcome::NotSigned)));
+    let request_conflicting_votes = async || {
+        let (path, highest) = (vec![fork.clone()], root.clone());
+        let prepare = PrepareRequest { path, highest: highest.clone(), justification: None };
+        let vote = voter.request_vote(Epoch(0), VoteRequest::Prepare(prepare.into()));
+        let timeout = voter.request_vote(
+            Epoch(0),
+            VoteRequest::Timeout { term: Term(1), highest, previous: None },
+        );
+        wait_until(async || vote.get().is_some() && timeout.get().is_some()).await?;
+        assert!(matches!(vote.get(), Some(VoteOutcome::NotSigned)));
+        anyhow::Ok(timeout)
+    };
+    // A standby is refused before the signer consults its safety record.
+    assert!(matches!(request_conflicting_votes().await?.get(), Some(VoteOutcome::NotSigned)));
     assert_eq!(second_node.get_status().refusal_count, 2);
-    cluster.commit_transfers(2..3).await.map(drop)
+    cluster.commit_transfers(2..3).await?;
+
+    // Once the second node holds the lease, only that record prevents the signatures.
+    kill_node(&cluster, 0).await?;
+    let lease = second_node.subscribe_lease();
+    wait_until(async || matches!(*lease.borrow(), LeaseState::Active(_))).await?;
+    assert!(matches!(request_conflicting_votes().await?.get(), Some(VoteOutcome::Locked(_))));
+    assert_eq!(second_node.get_status().refusal_count, 3);
+    Ok(())
 }
 
 /// These are the steps of `docs/keys.md`.
