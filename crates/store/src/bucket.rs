@@ -205,7 +205,7 @@ impl Bucket {
     }
 
     /// A write would create the directory of an unmounted store on the mount point's file system. Pruning
-    /// would count that copy, and the next mount would hide it.
+    /// would count that copy, and the next mount would hide it. A listing would be empty instead of failing.
     fn check_directory(&self) -> Result<()> {
         match &self.backend {
             Backend::Directory(path) if !path.is_dir() => Err(StoreError::Unavailable {
@@ -272,6 +272,7 @@ impl Bucket {
 
     /// Lists the last segment of at most `limit` names in `directory`.
     pub fn list_names(&self, directory: &str, limit: usize) -> Result<Vec<String>> {
+        self.check_directory()?;
         let names = (self.store.list(Some(&self.get_path(directory))).take(limit))
             .map_ok(|metadata| metadata.location.filename().unwrap_or_default().to_owned());
         self.run_request(directory, REQUEST_TIMEOUT, names.try_collect())

@@ -45,3 +45,12 @@ fn an_inventory_has_only_the_subtrees_of_the_own_log_that_some_store_has_intact(
     assert_eq!(take_inventory(&node, true), (vec![0], vec![], 2));
     assert!(list_objects(&stores[0], "repairs").is_empty());
 }
+
+#[test]
+fn an_inventory_reports_a_store_whose_directory_is_missing() {
+    let store = create_directory();
+    let node = Node::open(&create_disk(SIZE, build_entry).0, &[build_config(&store)]);
+    assert_eq!(take_inventory(&node, true), (vec![], vec![], 0));
+    store.close().unwrap();
+    assert_eq!(take_inventory(&node, true), (vec![], vec![], 1));
+}
