@@ -41,4 +41,4 @@ No stage showed a cost of roots, page copies or the index.
 The old program met the target too, so this scenario does not reproduce the p99 of 4 to 16 s that a heavier run of 0.5.0 had. Its gates took 0.7, 18.2, 5.2 and 7.7 s, against at most 0.33 s now.
 The load average rose above 300 during that run, so it is no clean comparison.
 
-With seeds 6021 and 6022, nothing committed during the first 1.6 s of the load although every node had been ready, and the median node counted two term timeouts. That is before the measured windows. I did not trace it.
+With seeds 6021 and 6022, nothing committed during the first 1.6 s of the load although every node had been ready, and the median node counted two term timeouts. That is before the measured windows. The cause was [the write of the first base](state-trial.md#the-stall-after-a-large-genesis).
