@@ -11,7 +11,7 @@ One machine has a fifth of a core for each of 150 validators, and no wide-area T
 The first needs 220 hosts, and the others 170 of them.
 
 After the remedies, 170 hosts show whether the leader now has idle time at 100,000/s, what a leader's failure and an overload cost there, and whether clients avoid the slow nodes soon enough.
-A third cluster checks the remedies for what that one showed, and the reference run after all of these changes.
+A third cluster checks the remedies for what that one showed, and the reference run after all of these changes. A fourth checks the next remedies, and repeats the reference run with traces, to find the cause of its timeout.
 
 ## Runs
 
@@ -31,8 +31,12 @@ All had trace logs unless stated, and each was made once. None had a violation o
 | | `capacity_overload`, 30305 | 131,497 | 1,920, 4,093 | 3,631 | 5,359 | 752 |
 | | `reference_slow_nodes`, 30304, no traces | 3,985 | 375, 489 | 515 | 516 | 87 |
 | | `reference`, 30306, no traces | 3,997 | 363, 1,230 | 523 | 1,819 | 126 |
+| 4: `036e591`, with the last three remedies below | `reference`, 30401 | 3,981 | 388, 519 | 615 | 622 | 122 |
+| | `capacity`, 30404 | 96,298 | 655, 3,286 | 3,689 | 3,694 | 726 |
+| | `capacity_faults`, 30405 | 59,886 | 503, 953 | 2,198 | 2,198 | 596 |
 
-One overload run in the second cluster was void: its drivers reached the previous run's nodes.
+The fourth cluster's hosts were much slower: the same reference run took 51 cores instead of 42, and a leader had 0.3 idle cores at 4,000/s. So it cannot show what its remedies gain.
+Two runs were void through my mistakes: one overload run's drivers reached the previous run's nodes, and I stopped seed 30402 as it started.
 
 ## Findings
 
@@ -49,6 +53,8 @@ One overload run in the second cluster was void: its drivers reached the previou
 | 30303 | A validator answered a pong 0.5 s after its pause, got the next term, and fetched blocks for 1.1 s | A pong says "not available" while a committed block is missing |
 | 30305 | Leaders committed 110,000 to 170,000/s, by host. A refusal took 43 ms at the p99. The median node took 253 MiB | None for memory |
 | 30306 | The handoffs' p99s were 428, 506, 462 and 523. One timeout outside them cost a gap of 1,168 ms. I gave the cluster back before I fetched its logs | Unknown |
+| 30401 | The handoffs' p99s were 457, 549, 528 and 615. The slow windows had leaders without idle time, which made 26 to 35 blocks a second. A leader's packets, not its transfers, are what such a host lacks time for | None |
+| 30404 | Two slow leaders resigned, after 2 and 6 s. The tail was 25 followers without idle time, whose clients waited for their execution. The batch client does not hedge | None |
 
 ## A transfer's cost on the leader
 
@@ -62,3 +68,7 @@ These are percent of a core at about 100,000/s, and so tenths of a microsecond, 
 | Journal, archive, snapshots | 18 | 16 | 6 | The kernel's clearing of new pages |
 | Replica | 10 | 10 | 4 | Pairings for 14 blocks a second, parity and shard hashes |
 | Network thread and the tunnel | 34 | 30 | 27 | |
+
+## Is the reference run slower than before?
+
+The last two reference runs had a timeout and a p99 of 615 ms, each on its own hosts and without the earlier program beside it. So a fifth cluster of 170 hosts alternates `58baac8` with the present program on three seeds.
