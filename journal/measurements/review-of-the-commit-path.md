@@ -4,7 +4,7 @@ A model that wrote none of this code ran the promise checker, read the tests tha
 
 ## The promise checker
 
-Both runs used the release build of `3898fff7` on a busy host, and found no violation.
+Two runs used the release build of `3898fff7` on a busy host, and found no violation.
 
 | Seed | Validators | Offered transfers/s | Faults | Handoffs | Log entries | Requests |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -12,6 +12,9 @@ Both runs used the release build of `3898fff7` on a busy host, and found no viol
 | 730195 | 12 | 12,000 | `power_loss_all`, `kill`, `wipe`, `restart_all_frozen` | 4 | 74,932 | 6,752 |
 
 The journals of the second run held 1,470 compressed blocks. Neither run had a transaction fee or enough new accounts for the default account fee, and the checker sends no binary batch.
+
+A third run (seed 730196, 12 validators, 8,000 transfers/s, all faults) has no result. The reviewer's timeout of 200 s ended it after its last fault, before the check. While the host's load average
+rose to 500, a handoff took up to 25 s and hardly any transfer committed for 10 s. The chain recovered, and the slowdown was not traced further.
 
 ## Changed tests
 
@@ -29,3 +32,6 @@ The reading found no input from a peer that panics, skips a signature check, gro
 **A wrong guess.** A voter decompresses a payload into a buffer of the frame's stated size, and the journal into one of 2 MiB. zstd places its literals by the buffer's spare capacity, so a block above
 its frame's window might decode only for the voter. A Byzantine leader could then make every journal unreadable. The locked zstd 1.6.0 refuses such a block with either buffer: none of 266 frames
 with a window of 1 KiB had different results. A test in `compression.rs` now fails if another version accepts one.
+
+**An untested lead.** A leader now resigns if its verifier falls behind, by the mean wait of all validators' items in the last job. A Byzantine validator that floods its own lane supplies most of those
+items, so it may make honest leaders resign although the other lanes do not wait. A median over the lanes would ignore it.
