@@ -42,6 +42,9 @@ pub enum ErrorCode {
     WrongChain,
     /// A recovery has replaced entries below the cursor. The error has `resume_from`.
     HistoryReplaced,
+    /// The application or the chain's protocol version does not accept the transaction in the present
+    /// state. A later state may accept it before the expiry.
+    Refused,
     /// A code of a later release.
     #[serde(other)]
     Other,
@@ -51,7 +54,7 @@ impl ErrorCode {
     pub fn get_http_status(self) -> u16 {
         match self {
             Self::InvalidRequest | Self::InvalidTransaction => 400,
-            Self::ExpiryTooFar | Self::Expired | Self::UnknownAccount => 400,
+            Self::ExpiryTooFar | Self::Expired | Self::UnknownAccount | Self::Refused => 400,
             Self::NotFound | Self::UnknownRoute => 404,
             Self::MethodNotAllowed => 405,
             Self::RequestTimeout => 408,

@@ -1,8 +1,8 @@
 //! Submissions, log entries and accounts.
 
 use handoff_types::{
-    AccountId, Amount, ChainId, Epoch, FreeAction, Height, LogEntry, Outcome, Position, Rejection,
-    Stake, Transaction, TransactionId,
+    AccountId, Amount, ApplicationResult, ChainId, Epoch, FreeAction, Height, LogEntry, Outcome,
+    Position, Rejection, Stake, Transaction, TransactionId,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
@@ -37,7 +37,7 @@ pub struct Commit {
     /// Present for a successful stake change, and for a vote that passed its proposal.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub effective_epoch: Option<Epoch>,
-    /// Present if `outcome` is `rejected`.
+    /// Present if `outcome` is `rejected`, unless `result` is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<Rejection>,
     /// The validator that a join displaced from a full set. It leaves in `effective_epoch`, or one
@@ -51,12 +51,17 @@ pub struct Commit {
     /// fee. It equals the entry's `fee`, and a receipt proves it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub account_fee: Option<Amount>,
+    /// Present for an application transaction. `outcome` is `rejected` if its code is not 0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub result: Option<ApplicationResult>,
 }
 
 impl Commit {
     pub fn new(id: TransactionId, position: Position, epoch: Epoch, outcome: Outcome) -> Self {
         let (effective_epoch, reason, displaced, vote) = match outcome {
-            Outcome::Transferred | Outcome::AccountCreated { .. } => (None, None, None, None),
+            Outcome::Transferred | Outcome::AccountCreated { .. } | Outcome::Application(_) => {
+                (None, None, None, None)
+            }
             Outcome::StakeChanged { effective_epoch } => (Some(effective_epoch), None, None, None),
             Outcome::Rejected(reason) => (None, Some(reason), None, None),
             Outcome::Displaced { effective_epoch, account } => {
@@ -71,8 +76,21 @@ impl Commit {
             Outcome::AccountCreated { account_fee } => Some(account_fee),
             _ => None,
         };
-        let outcome = reason.map_or(OutcomeKind::Success, |_| OutcomeKind::Rejected);
-        Self { id, position, epoch, outcome, effective_epoch, reason, displaced, vote, account_fee }
+        let kind =
+            if outcome.is_rejection() { OutcomeKind::Rejected } else { OutcomeKind::Success };
+        let result = if let Outcome::Application(result) = outcome { Some(result) } else { None };
+        Self {
+            id,
+            position,
+            epoch,
+            outcome: kind,
+            effective_epoch,
+            reason,
+            displaced,
+            vote,
+            account_fee,
+            result,
+        }
     }
 
     pub fn from_entry(chain_id: &ChainId, entry: &LogEntry) -> Self {
@@ -81,6 +99,9 @@ impl Commit {
     }
 
     pub fn get_outcome(&self) -> Outcome {
+        if let Some(result) = &self.result {
+            return Outcome::Application(result.clone());
+        }
         match (self.reason, self.effective_epoch, self.displaced, self.vote) {
             (Some(reason), ..) => Outcome::Rejected(reason),
             (_, Some(effective_epoch), Some(account), _) => {
@@ -200,6 +221,7 @@ impl<'de> Deserialize<'de> for Entry {
             displaced: Option<AccountId>,
             vote: Option<VoteResult>,
             account_fee: Option<Amount>,
+            result: Option<ApplicationResult>,
             timestamp_ms: u64,
             transaction: Transaction,
             #[serde(default = "get_zero_fee")]
@@ -215,6 +237,7 @@ impl<'de> Deserialize<'de> for Entry {
             displaced,
             vote,
             account_fee,
+            result,
             timestamp_ms,
             transaction,
             fee,
@@ -229,6 +252,7 @@ impl<'de> Deserialize<'de> for Entry {
             displaced,
             vote,
             account_fee,
+            result,
         };
         Ok(Self { commit, timestamp_ms, transaction, fee })
     }

@@ -72,6 +72,7 @@ enum OutcomeForm {
     VoteRecorded,
     ProposalPassed { effective_epoch: Epoch },
     AccountCreated { account_fee: handoff_types::Amount },
+    Application(handoff_types::ApplicationResult),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]

@@ -14,9 +14,9 @@ use handoff_types::limits::{
     MAX_STAKE_CHANGES_PER_BLOCK,
 };
 use handoff_types::{
-    Block, Epoch, EpochState, Hash, HashedTransaction, PublicKey, Randomness,
-    ReconfigurationCommand, SharedPayload, SigningDomain, TransactionError, TransactionVerifier,
-    VerifiedTransaction, planted_bug,
+    Action, Block, Epoch, EpochState, Hash, HashedTransaction, ProtocolVersion, PublicKey,
+    Randomness, ReconfigurationCommand, SharedPayload, SigningDomain, TransactionError,
+    TransactionVerifier, VerifiedTransaction, planted_bug,
 };
 
 use crate::{Actor, EngineError, Host, PayloadInput, ReplicaInput, VerifierInput};
@@ -25,6 +25,8 @@ use crate::{Actor, EngineError, Host, PayloadInput, ReplicaInput, VerifierInput}
 pub enum PayloadError {
     #[error("it names the execution rules of an earlier release")]
     LegacyRules,
+    #[error("it has an action of protocol version {actual}, but its epoch has version {expected}")]
+    Version { expected: ProtocolVersion, actual: ProtocolVersion },
     #[error("it has {actual} {name}, above the limit of {limit}")]
     Limit { name: &'static str, actual: usize, limit: usize },
     #[error(transparent)]
@@ -39,6 +41,8 @@ pub enum VerificationJob {
     Payload {
         block: Box<Block>,
         state: Option<Arc<EpochState>>,
+        /// The version of the block's epoch.
+        version: ProtocolVersion,
     },
     Command {
         peer: PublicKey,
@@ -75,9 +79,9 @@ impl Verifier {
 
     fn run_job(&mut self, job: VerificationJob) -> VerificationResult {
         match job {
-            VerificationJob::Payload { block, state } => {
+            VerificationJob::Payload { block, state, version } => {
                 let Block { header, payload } = *block;
-                let result = self.verify_payload(&payload, state.as_deref());
+                let result = self.verify_payload(&payload, state.as_deref(), version);
                 VerificationResult::Payload {
                     epoch: header.epoch,
                     block_hash: header.compute_hash(),
@@ -110,15 +114,21 @@ impl Verifier {
         &mut self,
         payload: &SharedPayload,
         state: Option<&EpochState>,
+        version: ProtocolVersion,
     ) -> Result<(), PayloadError> {
         if payload.is_legacy() {
             return Err(PayloadError::LegacyRules);
         }
         let actions = payload.transactions.iter().map(|transaction| &transaction.body.action);
+        if let Some(actual) =
+            actions.clone().map(Action::get_first_version).find(|first| *first > version)
+        {
+            return Err(PayloadError::Version { expected: version, actual });
+        }
         let key_proof_count = actions.clone().filter(|action| action.has_key_proof()).count();
         let stake_change_count = actions.filter(|action| action.is_stake_change()).count();
         for (name, actual, limit) in [
-            ("bytes", payload.get_size(), MAX_PAYLOAD_BYTES),
+            ("bytes", payload.compute_weight(), MAX_PAYLOAD_BYTES),
             ("barriers", payload.barriers.len(), MAX_BARRIERS_PER_BLOCK),
             ("stake changes", stake_change_count, MAX_STAKE_CHANGES_PER_BLOCK),
             ("key proofs", key_proof_count, MAX_KEY_PROOFS_PER_BLOCK),

@@ -78,6 +78,9 @@ impl Execution for Ledger {
         context: &ExecutionContext,
         body: &TransactionBody,
     ) -> Result<(), Refusal> {
+        if let Action::Application { .. } = body.action {
+            return Err(Refusal::Application("the ledger has no application transactions"));
+        }
         self.check_payment(context, body)?;
         self.check_account_creation(context, &body.action)
     }

@@ -31,7 +31,9 @@ impl Staking {
         let get_member =
             || self.state.pending_set.get_proven_member(sender).ok_or(Rejection::NotValidator);
         let member = match action {
-            Action::Transfer { .. } => return Err(Rejection::NoEffect),
+            Action::Transfer { .. } | Action::Application { .. } => {
+                return Err(Rejection::NoEffect);
+            }
             Action::Join { stake, keys, address } => {
                 let (account, address) = (*sender, address.clone());
                 let member = Validator { account, stake: *stake, keys: keys.keys.clone(), address };

@@ -4,6 +4,7 @@
 
 mod activation;
 mod address;
+mod application;
 mod balance;
 mod block;
 mod certificate;
@@ -44,6 +45,7 @@ mod vote_domain;
 
 pub use activation::{Activation, ActivationStage, Announcement, Announcements, VersionSupport};
 pub use address::{AddressError, check_dialable_address};
+pub use application::{ApplicationResult, ResultLengthError};
 pub use balance::{BalanceProof, StateProof, TableProof};
 pub use block::*;
 pub use certificate::*;

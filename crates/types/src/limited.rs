@@ -1,6 +1,7 @@
 //! Decoders for `borsh(deserialize_with)` that refuse a value above its limit before reading it.
 
 use std::io::{self, Read};
+use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 
@@ -30,6 +31,15 @@ pub(crate) fn read_string<const MAX_BYTES: usize>(reader: &mut impl Read) -> io:
     let mut bytes = vec![0; read_length(reader, MAX_BYTES)?];
     reader.read_exact(&mut bytes)?;
     String::from_utf8(bytes).map_err(io::Error::other)
+}
+
+/// The allocation grows with the bytes that are present, not with the stated length.
+pub(crate) fn read_bytes<const MAX_BYTES: usize>(reader: &mut impl Read) -> io::Result<Arc<[u8]>> {
+    let (length, mut bytes) = (read_length(reader, MAX_BYTES)?, Vec::new());
+    match reader.take(length as u64).read_to_end(&mut bytes)? == length {
+        true => Ok(bytes.into()),
+        false => Err(io::ErrorKind::UnexpectedEof.into()),
+    }
 }
 
 /// The allocation grows with the items that are present, not with the stated length.

@@ -21,6 +21,16 @@ pub const MAX_ANNOUNCEMENTS_PER_BLOCK: usize = 64;
 pub const MAX_PROPOSAL_ACCOUNTS: usize = 32;
 /// Most barriers in a block.
 pub const MAX_BARRIERS_PER_BLOCK: usize = 4096;
+/// Longest `data` of an application transaction.
+pub const MAX_APPLICATION_BYTES: usize = 64 << 10;
+/// Most `work` of an application transaction. The weights in a block sum to [`MAX_PAYLOAD_BYTES`] at most.
+pub const MAX_APPLICATION_WORK: u32 = 64 << 10;
+/// Longest `data` of an application transaction's result.
+pub const MAX_RESULT_BYTES: usize = 1 << 10;
+/// Largest encoded transaction.
+pub const MAX_TRANSACTION_BYTES: usize = MAX_APPLICATION_BYTES + 121;
+/// Largest encoded log entry.
+pub const MAX_ENTRY_BYTES: usize = MAX_TRANSACTION_BYTES + MAX_RESULT_BYTES + 33;
 /// Longest transfer reference.
 pub const MAX_REFERENCE_BYTES: usize = 64;
 /// Longest `host:port` address.

@@ -105,6 +105,10 @@ define_features! {
         /// A transfer that creates its recipient pays the account fee, and has no minimum amount.
         AccountFee,
     }
+    V6 {
+        /// A transaction can carry opaque bytes for the application, and its entry the application's result.
+        ApplicationTransactions,
+    }
 }
 
 impl ProtocolVersion {

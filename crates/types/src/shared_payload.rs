@@ -79,6 +79,12 @@ impl SharedPayload {
         *self.0.size.get_or_init(|| get_encoded_size(&self.0.payload))
     }
 
+    /// Returns the length of the encoding, with each transaction at its [`crate::Transaction::compute_weight`].
+    pub fn compute_weight(&self) -> usize {
+        self.get_size()
+            + self.transactions.iter().map(crate::Transaction::compute_excess_work).sum::<usize>()
+    }
+
     /// Returns the digest of each transaction. All calls must name the same chain.
     pub fn get_digests(&self, chain_id: &ChainId) -> &[Hash] {
         let compute = || (*chain_id, compute_transaction_digests(chain_id, &self.transactions));

@@ -1,18 +1,23 @@
 //! Signed transactions, their outcomes and the log entries that record them.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::{
     Hash, PublicKey, Randomness, Signature, SigningKey, define_bytes, verify_batch,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::limited::read_string;
+use crate::application::hex_bytes;
+use crate::limited::{read_bytes, read_string};
 use crate::limits::{
-    MAX_ADDRESS_BYTES, MAX_EXPIRY_TIME_MS, MAX_PROPOSAL_ACCOUNTS, MAX_REFERENCE_BYTES,
+    MAX_ADDRESS_BYTES, MAX_APPLICATION_BYTES, MAX_APPLICATION_WORK, MAX_EXPIRY_TIME_MS,
+    MAX_PROPOSAL_ACCOUNTS, MAX_REFERENCE_BYTES,
 };
 use crate::{
-    Amount, ChainId, Domain, Epoch, Nonce, Position, Proposal, ProvenKeys, SigningDomain, Stake,
-    encode, is_valid_address, merkle,
+    Amount, ApplicationResult, ChainId, Domain, Epoch, Feature, Nonce, Position, Proposal,
+    ProtocolVersion, ProvenKeys, SigningDomain, Stake, encode, get_encoded_size, is_valid_address,
+    merkle,
 };
 
 /// An account is named by its Ed25519 public key.
@@ -34,7 +39,8 @@ impl TransactionId {
     }
 }
 
-/// What a transaction does. All but `Transfer` are sent by a validator's owner.
+/// What a transaction does. All but `Transfer` and `Application` are system actions, which a
+/// validator's owner sends.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
@@ -82,12 +88,32 @@ pub enum Action {
     AcceptOwnership {
         account: AccountId,
     },
+    /// Bytes that only the chain's application interprets. The ledger refuses them.
+    Application {
+        /// The transaction takes at least this many bytes of a block's capacity, at most 65,536. The
+        /// application states how much its execution needs.
+        #[serde(default)]
+        work: u32,
+        /// At most 65,536 bytes.
+        #[borsh(deserialize_with = "read_bytes::<MAX_APPLICATION_BYTES>")]
+        #[serde(with = "hex_bytes")]
+        #[cfg_attr(feature = "schema", schema(value_type = String))]
+        data: Arc<[u8]>,
+    },
 }
 
 impl Action {
+    /// Returns the first protocol version whose blocks may contain this action.
+    pub fn get_first_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Application { .. } => Feature::ApplicationTransactions.get_first_version(),
+            _ => ProtocolVersion::V1,
+        }
+    }
+
     /// Votes count too: they share the priority and the per-block limit of stake changes.
     pub fn is_stake_change(&self) -> bool {
-        !matches!(self, Self::Transfer { .. })
+        !matches!(self, Self::Transfer { .. } | Self::Application { .. })
     }
 
     pub fn has_key_proof(&self) -> bool {
@@ -179,6 +205,12 @@ impl TransactionBody {
                 Err(TransactionError::SmallOrderOwner)
             }
             Action::Vote { proposal } | Action::RetractVote { proposal } => proposal.check_form(),
+            Action::Application { data, .. } if data.len() > MAX_APPLICATION_BYTES => {
+                Err(TransactionError::ApplicationData(data.len()))
+            }
+            Action::Application { work, .. } if *work > MAX_APPLICATION_WORK => {
+                Err(TransactionError::Work(*work))
+            }
             _ => Ok(()),
         }
     }
@@ -221,9 +253,28 @@ pub enum TransactionError {
     SmallOrderOwner,
     #[error("accounts has {0} items, expected 1 to {MAX_PROPOSAL_ACCOUNTS} in increasing order")]
     ProposalAccounts(usize),
+    #[error("data has {0} bytes, above the limit of {MAX_APPLICATION_BYTES}")]
+    ApplicationData(usize),
+    #[error("work is {0}, above the limit of {MAX_APPLICATION_WORK}")]
+    Work(u32),
 }
 
 impl Transaction {
+    /// Returns the bytes of a block's capacity that it takes: its encoded size, or its `work` if that is larger.
+    pub fn compute_weight(&self) -> usize {
+        get_encoded_size(self) + self.compute_excess_work()
+    }
+
+    /// Returns the part of the weight that exceeds the encoded size.
+    pub(crate) fn compute_excess_work(&self) -> usize {
+        match self.body.action {
+            Action::Application { work, .. } => {
+                (work as usize).saturating_sub(get_encoded_size(self))
+            }
+            _ => 0,
+        }
+    }
+
     pub fn verify(
         self,
         domain: impl Into<SigningDomain>,
@@ -443,6 +494,18 @@ pub enum Outcome {
     AccountCreated {
         account_fee: Amount,
     },
+    Application(ApplicationResult),
+}
+
+impl Outcome {
+    /// Whether the transaction changed nothing, apart from its fee.
+    pub fn is_rejection(&self) -> bool {
+        match self {
+            Self::Rejected(_) => true,
+            Self::Application(result) => !result.is_success(),
+            _ => false,
+        }
+    }
 }
 
 /// A leaf of the log. Expired and repeated transactions in a block get no entry.

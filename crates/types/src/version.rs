@@ -34,9 +34,11 @@ impl ProtocolVersion {
     pub const V4: Self = Self(4);
     /// The first version that can be left while the chain runs.
     pub const V5: Self = Self(5);
+    /// Release 0.6.0.
+    pub const V6: Self = Self(6);
 
     /// The newest version that this program implements. [`VersionRange::SUPPORTED`] follows from it.
-    pub const NEWEST: Self = Self::V5;
+    pub const NEWEST: Self = Self::V6;
 
     /// No program speaks an earlier version, although their blocks still replay.
     pub const OLDEST_SPOKEN: Self = Self::V5;

@@ -323,7 +323,7 @@ impl<'a> StakingChecker<'a> {
                     .remove_vote(&account, &proposal)
                     .then_some(Outcome::VoteRecorded);
             }
-            Action::Transfer { .. } => return None,
+            Action::Transfer { .. } | Action::Application { .. } => return None,
         }
         Some(Outcome::StakeChanged { effective_epoch })
     }

@@ -1,7 +1,7 @@
 //! The rules that give transactions their meaning.
 
 use handoff_types::{
-    AccountId, Amount, Epoch, EpochState, EpochSummary, Feature, Outcome, Parameters,
+    AccountId, Action, Amount, Epoch, EpochState, EpochSummary, Feature, Outcome, Parameters,
     ProtocolVersion, Transaction, TransactionBody,
 };
 
@@ -17,6 +17,13 @@ pub trait Execution {
         context: &ExecutionContext,
         body: &TransactionBody,
     ) -> Result<(), Refusal>;
+
+    /// Returns the `work` that an application transaction with `data` must declare. The weights of a
+    /// block sum to 2 MiB at most, so at 100 ns for each unit a block executes within 0.2 s. The default
+    /// suits an execution whose time is proportional to the transaction's size.
+    fn compute_work(&self, _data: &[u8]) -> u32 {
+        0
+    }
 
     /// Runs once for each block, after a freeze and before the transactions.
     fn begin_block(&mut self, _context: &ExecutionContext) {}
@@ -47,6 +54,17 @@ pub(crate) fn check_transaction(
     {
         return Err(Refusal::UnboundSignature { first_epoch });
     }
+    let (expected, actual) =
+        (transaction.body.action.get_first_version(), context.protocol_version);
+    if actual < expected {
+        return Err(Refusal::InactiveVersion { expected, actual });
+    }
+    if let Action::Application { work: actual, ref data } = transaction.body.action
+        && let expected = application.compute_work(data)
+        && actual < expected
+    {
+        return Err(Refusal::InsufficientWork { expected, actual });
+    }
     application.check_transaction(context, &transaction.body)
 }
 
@@ -73,6 +91,16 @@ pub enum Refusal {
          has the genesis hash"
     )]
     UnboundSignature { first_epoch: Epoch },
+    #[error(
+        "the action needs protocol version {expected}, but the chain runs version {actual} until its \
+         validators have upgraded"
+    )]
+    InactiveVersion { expected: ProtocolVersion, actual: ProtocolVersion },
+    #[error("work is {actual}, but the application needs {expected} for this data")]
+    InsufficientWork { expected: u32, actual: u32 },
+    /// The field is the application's own message to the client.
+    #[error("the application refuses the transaction: {0}")]
+    Application(&'static str),
 }
 
 /// What an application may read of the rest of the state.

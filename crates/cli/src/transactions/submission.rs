@@ -34,7 +34,13 @@ fn report_outcome(
             let describe_rejection = |reason| {
                 Exit::Rejected.create_error(format!("transaction {id} was rejected: {reason}"))
             };
-            (json!(commit), commit.reason.map(describe_rejection))
+            let result = commit.result.as_ref().filter(|result| !result.is_success());
+            let code =
+                result.map(|result| format!("the application returned code {}", result.get_code()));
+            (
+                json!(commit),
+                commit.reason.map(|reason| reason.to_string()).or(code).map(describe_rejection),
+            )
         }
         Err(error) => {
             let error = anyhow::Error::new(error).context(format!("transaction {id}"));

@@ -82,7 +82,7 @@ impl Refusals {
         Some(retry_after.unwrap_or_default())
     }
 
-    /// Fails after `unknown_account` if only `silent_nodes` and unavailable nodes are left to ask.
+    /// Fails after `unknown_account` or `refused` if only `silent_nodes` and unavailable nodes are left to ask.
     /// That refusal follows a read barrier, so they would repeat it.
     pub fn check_responsive_nodes<'a>(
         &'a self,
@@ -91,7 +91,7 @@ impl Refusals {
     ) -> Result<(), SubmitError> {
         let excluded = silent_nodes.chain(pool.iter_unavailable_nodes()).chain(&self.failed_nodes);
         if let Some(refusal) = &self.last_refusal
-            && refusal.get_code() == Some(ErrorCode::UnknownAccount)
+            && matches!(refusal.get_code(), Some(ErrorCode::UnknownAccount | ErrorCode::Refused))
             && !pool.has_other_node(&Vec::from_iter(excluded.cloned()))
         {
             return Err(SubmitError::Unresolved(refusal.clone()));
@@ -113,7 +113,10 @@ impl Refusals {
         }
         let finished_nodes = match refusal.get_code() {
             Some(
-                ErrorCode::ExpiryTooFar | ErrorCode::UnknownAccount | ErrorCode::InvalidTransaction,
+                ErrorCode::ExpiryTooFar
+                | ErrorCode::UnknownAccount
+                | ErrorCode::Refused
+                | ErrorCode::InvalidTransaction,
             ) => &self.failed_nodes,
             _ => &self.refusing_nodes,
         };

@@ -118,7 +118,7 @@ impl Replica {
         let mut taken = BuiltPayload::default();
         if let NextPayload::Built(built) = &mut self.payloads.next_payload
             && command.as_ref().is_none_or(|command| {
-                built.payload.get_size() + get_encoded_size(command) <= MAX_BLOCK_BYTES
+                built.payload.compute_weight() + get_encoded_size(command) <= MAX_BLOCK_BYTES
             })
         {
             taken = std::mem::take(built);

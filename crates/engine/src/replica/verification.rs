@@ -86,6 +86,7 @@ impl VerificationQueue {
                 host.post(VerifierInput::Verify(VerificationJob::Payload {
                     block: Box::new(block.clone()),
                     state,
+                    version: live.state.get_active_version(),
                 }));
             } else {
                 return true;

@@ -185,6 +185,9 @@ fn describe_refusal(refusal: Refusal) -> Error {
     let code = match refusal {
         // No later state accepts this signature.
         Refusal::UnboundSignature { .. } => ErrorCode::InvalidTransaction,
+        Refusal::InactiveVersion { .. }
+        | Refusal::InsufficientWork { .. }
+        | Refusal::Application(_) => ErrorCode::Refused,
         _ => ErrorCode::UnknownAccount,
     };
     Error::new(code, refusal.to_string())
