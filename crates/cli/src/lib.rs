@@ -240,6 +240,11 @@ async fn run_client_command(command: ClientCommand, output: &Output) -> Result<(
     }
 }
 
+/// Returns an error with which an application's subcommand exits with the code for invalid input.
+pub fn create_input_error(message: impl std::fmt::Display) -> anyhow::Error {
+    exit::Exit::InvalidInput.create_error(message.to_string())
+}
+
 fn run_future(future: impl Future<Output = Result<()>>) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(future);
@@ -259,9 +264,11 @@ fn run_command(program: &Program, command: Command, output: &Output) -> Result<(
             (tools.check_conversion)(&config, allow_pending_owner_change)?;
             Ok((tools.run_node)(&config, options, Hooks::default())?)
         }
-        Command::Devnet(arguments) => {
-            handoff_devnet::run_devnet(arguments, program.get_application_name())
-        }
+        Command::Devnet(arguments) => handoff_devnet::run_devnet(
+            arguments,
+            program.get_application_name(),
+            program.build_load_action,
+        ),
         Command::ConfirmIntact(config) => {
             run_future(confirmation::confirm_record(&config.read_config()?, output))
         }

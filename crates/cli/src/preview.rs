@@ -1,6 +1,8 @@
 //! What the command line checks about a transaction before it is signed.
 
 use anyhow::Result;
+use handoff_client::NodeClient;
+use handoff_client::api::ErrorCode;
 use handoff_types::{Action, Amount, Proposal, TransactionBody};
 use serde_json::json;
 
@@ -33,7 +35,14 @@ pub async fn preview_transaction(
     nodes: &Nodes,
     output: &Output,
 ) -> Result<()> {
-    let account = nodes.query(async |node| node.get_account(&body.sender).await).await?;
+    let fetch_account = async |node: &NodeClient| match node.get_account(&body.sender).await {
+        Err(error) if error.get_code() == Some(ErrorCode::UnknownRoute) => Ok(None),
+        result => result.map(Some),
+    };
+    // Another application has neither the ledger's accounts nor its fees.
+    let Some(account) = nodes.query(fetch_account).await? else {
+        return output.print_result(&json!({ "transaction": body }));
+    };
     let governance = nodes.query(async |node| node.get_governance().await).await?;
     let is_free =
         body.action.get_free_action().is_some_and(|action| account.free_actions.contains(&action));

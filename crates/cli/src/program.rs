@@ -9,7 +9,7 @@ use handoff_chain::Application;
 use handoff_node::files::{Config, FileError, read_genesis};
 use handoff_node::{Hooks, NodeError, StartOptions, UpgradeReport};
 use handoff_recovery::{ExportSummary, NamedReport, RecoveryError, StoppedNode};
-use handoff_types::{Genesis, PublicKey};
+use handoff_types::{Action, Genesis, PublicKey};
 
 use crate::{Command, Output, exit, run_command, run_future};
 
@@ -66,18 +66,24 @@ impl Tools {
 pub struct Program {
     tools: Tools,
     earlier_tools: Vec<Tools>,
+    pub(crate) build_load_action: Option<fn(u64) -> Action>,
 }
 
 impl Program {
     /// `genesis spec` and `devnet` create chains of `A`.
     pub fn new<A: Application>() -> Self {
-        Self { tools: Tools::new::<A>(), earlier_tools: Vec::new() }
+        Self { tools: Tools::new::<A>(), earlier_tools: Vec::new(), build_load_action: None }
     }
 
     /// Also runs the existing chains whose genesis names `A`.
     pub fn with_earlier_application<A: Application>(mut self) -> Self {
         self.earlier_tools.push(Tools::new::<A>());
         self
+    }
+
+    /// Lets `devnet` send the actions that `build_action` returns for random numbers, instead of transfers.
+    pub fn with_devnet_load(self, build_action: fn(u64) -> Action) -> Self {
+        Self { build_load_action: Some(build_action), ..self }
     }
 
     pub(crate) fn get_application_name(&self) -> Option<String> {

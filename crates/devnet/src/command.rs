@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use handoff_node::files::{WriteMode, write_json};
-use handoff_types::{Epoch, Outcome, Parameters};
+use handoff_types::{Action, Epoch, Parameters};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -102,7 +102,11 @@ fn prepare_directory(directory: &Path) -> Result<File> {
 }
 
 /// Runs `handoff devnet`. The current executable must have the `node` subcommand for `application`.
-pub fn run_devnet(arguments: DevnetArguments, application: Option<String>) -> Result<()> {
+pub fn run_devnet(
+    arguments: DevnetArguments,
+    application: Option<String>,
+    build_action: Option<fn(u64) -> Action>,
+) -> Result<()> {
     let DevnetArguments { validators, epoch_seconds, rate, churn, remote_signers, directory } =
         arguments;
     ensure!(
@@ -113,7 +117,7 @@ pub fn run_devnet(arguments: DevnetArguments, application: Option<String>) -> Re
     let parameters =
         Parameters { epoch_duration_ms: (epoch_seconds * 1000.0) as u64, ..Default::default() };
     parameters.validate().context("--epoch-seconds")?;
-    let load = LoadSettings { rate: rate.into(), ..LoadSettings::default() };
+    let load = LoadSettings { rate: rate.into(), build_action, ..LoadSettings::default() };
     load.validate(0).context("--rate")?;
     let churn = ChurnSettings {
         joins: churn,
@@ -286,7 +290,7 @@ impl Progress<'_> {
                 && submission
                     .acknowledgement
                     .as_ref()
-                    .is_some_and(|answer| answer.outcome == Outcome::Transferred)
+                    .is_some_and(|answer| !answer.outcome.is_rejection())
         });
         let latency =
             Percentiles::compute(committed.map(|s| s.finished_us.saturating_sub(s.scheduled_us)));

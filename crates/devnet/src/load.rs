@@ -60,6 +60,9 @@ pub struct LoadSettings {
     pub retry_overloaded: bool,
     #[serde(rename = "burst")]
     pub bursts: Vec<Burst>,
+    /// Replaces each transfer by an action of another application, given a random number.
+    #[serde(skip)]
+    pub build_action: Option<fn(u64) -> Action>,
 }
 
 impl Default for LoadSettings {
@@ -76,6 +79,7 @@ impl Default for LoadSettings {
             expiry_ms: None,
             retry_overloaded: true,
             bursts: Vec::new(),
+            build_action: None,
         }
     }
 }
@@ -233,10 +237,11 @@ impl Load {
                 }
                 None => self.network.compute_expiry_ms(arrival.scheduled_us),
             },
-            action: Action::Transfer {
-                recipient,
-                amount: arrival.amount,
-                reference: String::new(),
+            action: match self.settings.build_action {
+                Some(build_action) => build_action(arrival.nonce.0),
+                None => {
+                    Action::Transfer { recipient, amount: arrival.amount, reference: String::new() }
+                }
             },
         };
         let mut transaction = key.sign_body(&self.network.chain_id, body);

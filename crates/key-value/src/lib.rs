@@ -1,10 +1,13 @@
 //! A key-value store that runs on `handoff` nodes instead of the ledger. It uses only the public
 //! interfaces of the other crates. `docs/applications.md` describes them.
 
+mod balances;
 mod cluster;
-mod put;
+mod legacy;
 mod store;
+mod write;
 
 pub use cluster::{Cluster, TIMEOUT, get_value};
-pub use put::{PutError, encode_put};
+pub use legacy::LegacyStore;
 pub use store::{KeyValueStore, StoreError};
+pub use write::{AtomicWrite, MAX_OPERATION_COUNT, Operation, WriteResult};

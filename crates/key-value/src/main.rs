@@ -1,73 +1,84 @@
-//! The node program of the key-value store, and a demo on four local nodes.
+//! The program of the key-value store: every subcommand of `handoff`, and two of its own.
+
+mod demo;
 
 use std::process::ExitCode;
-use std::time::Instant;
 
-use anyhow::{Result, ensure};
-use handoff_cli::Program;
-use handoff_client::NodeClient;
-use handoff_key_value::{Cluster, KeyValueStore, TIMEOUT, get_value};
+use anyhow::{Context, Result};
+use handoff_cli::{Output, Program, Sender};
+use handoff_key_value::{AtomicWrite, KeyValueStore, LegacyStore, Operation};
+use handoff_types::Action;
 
-const EPOCH_DURATION_MS: u64 = 3000;
+/// The load of `devnet` overwrites this many keys.
+const LOAD_KEY_COUNT: u64 = 10_000;
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Starts four nodes, and times puts, gets, a catch-up and a restart.
+    /// Change several keys atomically: all deletions and then all puts, or none of them
+    Write(Box<WriteArguments>),
+    /// Start four nodes, and time puts, gets, a catch-up and a restart
     Demo {
         #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
         key_count: u32,
     },
 }
 
-async fn time_step(name: &str, step: impl Future<Output = Result<()>>) -> Result<()> {
-    let started_at = Instant::now();
-    step.await?;
-    println!("{:>7} ms  {name}", started_at.elapsed().as_millis());
-    Ok(())
+#[derive(clap::Args)]
+struct WriteArguments {
+    /// Set a key. Like the next three options, it may be repeated
+    #[arg(long, value_name = "KEY=VALUE", value_parser = parse_row)]
+    put: Vec<(String, String)>,
+    /// Remove a key
+    #[arg(long, value_name = "KEY")]
+    delete: Vec<String>,
+    /// Change nothing unless a key has this value
+    #[arg(long, value_name = "KEY=VALUE", value_parser = parse_row)]
+    require: Vec<(String, String)>,
+    /// Change nothing unless a key is absent
+    #[arg(long, value_name = "KEY")]
+    require_absent: Vec<String>,
+    #[command(flatten)]
+    sender: Sender,
 }
 
-async fn check_row(node: &NodeClient, (key, expected): &(String, String)) -> Result<()> {
-    let actual = get_value(node, key).await?;
-    ensure!(actual.as_ref() == Some(expected), "{key} is {actual:?}, expected {expected:?}");
-    Ok(())
+fn parse_row(text: &str) -> Result<(String, String)> {
+    let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
+    Ok((key.into(), value.into()))
 }
 
-async fn run_demo(key_count: u32) -> Result<()> {
-    let cluster = Cluster::start_nodes(&std::env::current_exe()?, EPOCH_DURATION_MS).await?;
-    let last_node = &cluster.local.list_nodes()[3];
-    let (client, greeting) = (&last_node.node.client, [("greeting".into(), "hello".into())]);
-    time_step("put greeting = hello", cluster.put_values(&greeting)).await?;
-    time_step("get greeting from node 3", check_row(client, &greeting[0])).await?;
+async fn send_write(arguments: WriteArguments, output: &Output) -> Result<()> {
+    let WriteArguments { put, delete, require, require_absent, sender } = arguments;
+    let operations =
+        (require.into_iter().map(|(key, value)| Operation::Require { key, value: Some(value) }))
+            .chain(require_absent.into_iter().map(|key| Operation::Require { key, value: None }))
+            .chain(delete.into_iter().map(|key| Operation::Delete { key }))
+            .chain(put.into_iter().map(|(key, value)| Operation::Put { key, value }));
+    let write = AtomicWrite::new(operations.collect()).map_err(handoff_cli::create_input_error)?;
+    sender.send_action(write.build_action(), None, output).await
+}
 
-    drop(last_node.take_process());
-    let rows: Vec<_> =
-        (0..key_count).map(|index| (format!("key-{index}"), format!("{index:064}"))).collect();
-    let last_row = &rows[rows.len() - 1];
-    time_step(&format!("kill node 3, put {key_count} keys"), cluster.put_values(&rows)).await?;
-    println!("            epoch {} has started", cluster.wait_for_handoffs(2).await?);
-    time_step("start node 3, catch up, get the last key", async {
-        last_node.start_process().await?;
-        check_row(client, last_row).await
-    })
-    .await?;
-    time_step("get the first key", check_row(client, &rows[0])).await?;
+async fn run_command(command: Command, output: &Output) -> Result<()> {
+    match command {
+        Command::Write(arguments) => send_write(*arguments, output).await,
+        Command::Demo { key_count } => {
+            // The cluster needs a runtime with several threads.
+            let run = move || tokio::runtime::Runtime::new()?.block_on(demo::run_demo(key_count));
+            tokio::task::spawn_blocking(run).await?
+        }
+    }
+}
 
-    cluster.local.stop_nodes().await?;
-    time_step("restart all nodes, get the last key", async {
-        cluster.local.start_nodes(TIMEOUT).await?;
-        check_row(client, last_row).await
-    })
-    .await?;
-    cluster.local.stop_nodes().await
+fn build_load_action(sample: u64) -> Action {
+    let put = Operation::Put {
+        key: format!("key-{}", sample % LOAD_KEY_COUNT),
+        value: sample.to_string(),
+    };
+    AtomicWrite::new(vec![put]).expect("the key and the value are short").build_action()
 }
 
 fn main() -> ExitCode {
-    let run_command = async |Command::Demo { key_count }, _: &_| {
-        // The cluster needs a runtime with several threads.
-        tokio::task::spawn_blocking(move || {
-            tokio::runtime::Runtime::new()?.block_on(run_demo(key_count))
-        })
-        .await?
-    };
-    Program::new::<KeyValueStore>().run_extended_command_line(run_command)
+    Program::new::<KeyValueStore>()
+        .with_earlier_application::<LegacyStore>()
+        .with_devnet_load(build_load_action)
+        .run_extended_command_line(run_command)
 }

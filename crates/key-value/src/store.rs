@@ -1,28 +1,26 @@
-//! The state machine. The accounts in the genesis balances may write any key, and a validator's
-//! owner may leave. Rows are never deleted.
+//! The state machine: a map, composed with the staking module.
 //!
-//! In a snapshot, the value is the [`Membership`], the table holds the rows and the queue is empty.
+//! An account that has a balance may write any key, and may admit another account by a transfer.
+//! There are no fees. In a snapshot, the map is the table, and the module has the value and the queue.
 
-use std::collections::BTreeSet;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{
     Admission, Application, ApplicationChunks, ApplicationLayout, BalanceTable, Chunk, ChunkId,
-    Execution, ExecutionContext, HashIndex, Hashed, MerkleVector, Persistence, ProvenSet, Queries,
-    Refusal, ValidatorPolicy,
+    Execution, ExecutionContext, Persistence, ProvedItem, Queries, Refusal, StateMap,
+    ValidatorPolicy, ValueCache,
 };
+use handoff_staking::{Releases, StakeFunds, Staking, StakingState};
 use handoff_types::{
-    AccountId, Action, DecodeError, Feature, Genesis, GenesisError, Hash, Outcome, Rejection,
-    TransactionBody, ValidatorSet,
+    AccountId, Action, Amount, DecodeError, Genesis, GenesisError, Hash, Outcome, Rejection,
+    TransactionBody,
 };
-use parking_lot::RwLock;
 
-use crate::put::{Key, is_valid_key, pad_key};
+use crate::balances::{BALANCE_PREFIX, Rows};
+use crate::{AtomicWrite, Operation, WriteResult};
 
-const ROWS_PER_PAGE: usize = 8;
-type Rows = MerkleVector<(Key, String), ROWS_PER_PAGE>;
+pub(crate) const EXPORT_FILE_NAME: &str = "rows.jsonl";
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -30,75 +28,58 @@ pub enum StoreError {
     Genesis(#[from] GenesisError),
     #[error("the balances have hash {actual}, but balances_hash in genesis is {expected}")]
     BalancesHash { expected: Hash, actual: Hash },
-}
-
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-struct Membership {
-    writers: BTreeSet<AccountId>,
-    #[borsh(serialize_with = "write_members", deserialize_with = "read_members")]
-    pending_set: ProvenSet,
-}
-
-/// The set is stored as a list, whereas a [`ProvenSet`] encodes as a map.
-fn write_members(set: &ProvenSet, writer: &mut impl Write) -> io::Result<()> {
-    Vec::from_iter(set.values()).serialize(writer)
-}
-
-fn read_members(reader: &mut impl Read) -> io::Result<ProvenSet> {
-    let set = ValidatorSet::deserialize_reader(reader)?;
-    let pairs = Vec::from_iter(set.get_members().iter().map(|member| (member.account, member)));
-    borsh::from_slice(&borsh::to_vec(&pairs)?)
-}
-
-impl ValidatorPolicy for KeyValueStore {
-    fn get_pending_set(&self) -> &ProvenSet {
-        &self.membership.pending_set
-    }
+    #[error("the balances and stakes sum to more than {}", u128::MAX)]
+    SupplyOverflow,
 }
 
 /// Clones share all data, so a snapshot takes constant time.
 #[derive(Clone)]
 pub struct KeyValueStore {
-    membership: Arc<Hashed<Membership>>,
     rows: Rows,
-    /// It is derived from `rows`. It also covers the rows of later clones, which `find_row` skips.
-    index: Arc<RwLock<HashIndex>>,
+    staking: Staking,
+    value_cache: ValueCache<Arc<StakingState>>,
 }
 
 impl KeyValueStore {
-    fn new(membership: Arc<Hashed<Membership>>, rows: Rows) -> Self {
-        let mut index = HashIndex::with_capacity(rows.get_length());
-        index.insert_items(0..rows.get_length(), |start| rows.iter_from(start).map(|(key, _)| key));
-        Self { membership, rows, index: Arc::new(RwLock::new(index)) }
-    }
-
-    fn find_row(&self, key: &Key) -> Option<(usize, &str)> {
-        self.index.read().find_item(key, |row_index| {
-            let (row_key, value) = self.rows.get_item(row_index)?;
-            (row_key == key).then_some((row_index, value.as_str()))
-        })
-    }
-
-    fn put_value(&mut self, key: Key, value: String) {
-        match self.find_row(&key) {
-            Some((row_index, _)) => self.rows.get_item_mut(row_index).1 = value,
-            None => {
-                self.index.write().insert_item(&key, self.rows.get_length());
-                self.rows.push_item((key, value));
+    fn apply_write(&mut self, write: &AtomicWrite) -> WriteResult {
+        let (map, operations) = (&mut self.rows.0, write.get_operations());
+        let is_unmet = |operation: &Operation| {
+            matches!(operation, Operation::Require { key, value }
+                if map.get_value(key) != value.as_ref().map(String::as_bytes))
+        };
+        if let Some(index) = operations.iter().position(is_unmet) {
+            return WriteResult::UnmetRequirement { operation_index: index as u32 };
+        }
+        let apply_operation = |operation: &Operation| match operation {
+            Operation::Put { key, value } => {
+                map.insert_value(key, value.as_bytes()).expect("a write has valid lengths")
             }
-        }
+            Operation::Delete { key } => map.remove_value(key),
+            Operation::Require { value, .. } => value.is_some(),
+        };
+        WriteResult::Applied { had_values: operations.iter().map(apply_operation).collect() }
     }
 
-    fn remove_validator(&mut self, context: &ExecutionContext, account: &AccountId) -> Outcome {
-        let pending_set = &self.membership.pending_set;
-        if !pending_set.contains_key(account) {
-            return Outcome::Rejected(Rejection::NotValidator);
+    fn apply_action(
+        &mut self,
+        context: &ExecutionContext,
+        TransactionBody { sender, action, .. }: &TransactionBody,
+    ) -> Result<Outcome, Rejection> {
+        match action {
+            Action::Application { data, .. } => {
+                let write = AtomicWrite::decode_data(data).map_err(|_| Rejection::NoEffect)?;
+                Ok(Outcome::Application(self.apply_write(&write).encode_result()))
+            }
+            Action::Transfer { recipient, amount, .. } => {
+                if self.rows.get_balance(sender) < *amount {
+                    return Err(Rejection::InsufficientBalance);
+                }
+                self.rows.debit_stake(sender, *amount);
+                self.rows.credit_stake(recipient, *amount);
+                Ok(Outcome::Transferred)
+            }
+            _ => self.staking.execute_action(context, &mut self.rows, sender, action),
         }
-        if pending_set.len() <= usize::from(context.parameters.min_validators).max(1) {
-            return Outcome::Rejected(Rejection::TooFewValidators);
-        }
-        Hashed::make_mut(&mut self.membership).pending_set.remove_member(account);
-        Outcome::StakeChanged { effective_epoch: context.epoch_state.get_effective_epoch() }
     }
 }
 
@@ -106,7 +87,7 @@ impl Application for KeyValueStore {
     type GenesisError = StoreError;
 
     fn get_name() -> Option<&'static str> {
-        Some("key-value/1")
+        Some("key-value/2")
     }
 
     fn from_genesis(genesis: &Genesis, balances: &BalanceTable) -> Result<Self, StoreError> {
@@ -114,61 +95,95 @@ impl Application for KeyValueStore {
         if actual != expected {
             return Err(StoreError::BalancesHash { expected, actual });
         }
-        let membership = Membership {
-            writers: balances.iter_accounts_from(0).copied().collect(),
-            pending_set: ProvenSet::from_genesis(genesis)?,
-        };
-        Ok(Self::new(Hashed::new(membership), Rows::default()))
+        let (mut rows, mut supply) =
+            (Rows::default(), genesis.spec.build_session()?.recipients.get_total_stake());
+        for (account, balance) in balances.iter_rows() {
+            supply = supply.checked_add(balance.0).ok_or(StoreError::SupplyOverflow)?;
+            rows.credit_stake(&account, balance);
+        }
+        Ok(Self {
+            rows,
+            staking: Staking::from_genesis(genesis)?,
+            value_cache: ValueCache::default(),
+        })
     }
 
     fn get_validator_policy(&self) -> &dyn ValidatorPolicy {
-        self
+        &self.staking
     }
 
     fn get_validator_policy_mut(&mut self) -> &mut dyn ValidatorPolicy {
-        self
+        &mut self.staking
     }
 }
-
-impl Queries for KeyValueStore {
-    /// It also finds the invalid keys that blocks of earlier releases stored.
-    fn query_state(&self, key: &str) -> Option<String> {
-        self.find_row(&pad_key(key)?).map(|(_, value)| value.into())
-    }
-}
-
-impl Admission for KeyValueStore {}
 
 impl Execution for KeyValueStore {
     fn check_transaction(
         &self,
-        _context: &ExecutionContext,
+        context: &ExecutionContext,
         body: &TransactionBody,
     ) -> Result<(), Refusal> {
-        let Membership { writers, pending_set } = &**self.membership;
-        let is_known = writers.contains(&body.sender) || pending_set.contains_key(&body.sender);
-        if is_known { Ok(()) } else { Err(Refusal::UnknownSender(body.sender)) }
+        if self.rows.find_balance(&body.sender).is_none()
+            && !self.staking.is_owner_action(context, body)
+        {
+            return Err(Refusal::UnknownSender(body.sender));
+        }
+        match &body.action {
+            Action::Application { data, .. } => {
+                AtomicWrite::decode_data(data).map(drop).map_err(Refusal::Application)
+            }
+            _ => Ok(()),
+        }
     }
 
-    /// Checks the sender again, because a faulty leader can skip `check_transaction`.
+    fn compute_work(&self, data: &[u8]) -> u32 {
+        AtomicWrite::compute_work(data)
+    }
+
+    fn begin_block(&mut self, context: &ExecutionContext) {
+        self.staking.begin_block(context, &mut self.rows);
+    }
+
     fn execute_transaction(
         &mut self,
         context: &ExecutionContext,
         body: &TransactionBody,
     ) -> Outcome {
-        match &body.action {
-            Action::Transfer { recipient, reference, .. }
-                if self.membership.writers.contains(&body.sender) =>
-            {
-                if context.has_feature(Feature::ValidatedStoreKeys) && !is_valid_key(&recipient.0) {
-                    return Outcome::Rejected(Rejection::NoEffect);
-                }
-                self.put_value(recipient.0, reference.clone());
-                Outcome::Transferred
-            }
-            Action::Leave {} => self.remove_validator(context, &body.sender),
-            _ => Outcome::Rejected(Rejection::NoEffect),
-        }
+        self.apply_action(context, body).unwrap_or_else(Outcome::Rejected)
+    }
+}
+
+impl Admission for KeyValueStore {
+    fn predict_rejection(&self, context: &ExecutionContext, body: &TransactionBody) -> bool {
+        self.staking.predict_rejection(context, &self.rows, body)
+    }
+}
+
+/// Writes one line of the export.
+pub(crate) fn write_row(writer: &mut dyn Write, key: &str, value: &str) -> io::Result<()> {
+    writeln!(writer, "{}", serde_json::json!({ "key": key, "value": value }))
+}
+
+impl Queries for KeyValueStore {
+    fn query_state(&self, key: &str) -> Option<String> {
+        Some(String::from_utf8_lossy(self.rows.0.get_value(key)?).into())
+    }
+
+    fn prove_state(&self, key: &str) -> Option<ProvedItem> {
+        self.rows.0.prove_key(key)
+    }
+
+    fn iter_balances(&self) -> Box<dyn Iterator<Item = (AccountId, Amount)> + '_> {
+        Box::new(self.rows.iter_balances())
+    }
+
+    fn get_export_file_name(&self) -> Option<&'static str> {
+        Some(EXPORT_FILE_NAME)
+    }
+
+    fn export_state(&self, writer: &mut dyn Write) -> io::Result<()> {
+        (self.rows.0.iter_from("").filter(|(key, _)| !key.starts_with(BALANCE_PREFIX)))
+            .try_for_each(|(key, value)| write_row(writer, key, &String::from_utf8_lossy(value)))
     }
 }
 
@@ -178,29 +193,35 @@ impl Persistence for KeyValueStore {
     }
 
     fn get_layout(&self) -> ApplicationLayout {
-        ApplicationLayout {
-            table_chunk_count: self.rows.get_chunk_count(),
-            table_length: self.rows.get_length(),
-            ..ApplicationLayout::default()
-        }
+        self.rows.0.extend_layout(self.staking.get_layout())
     }
 
     fn get_chunk(&self, id: ChunkId) -> Option<Chunk> {
         match id {
-            ChunkId::ApplicationValue => Some(Chunk::from_value(&self.membership)),
-            ChunkId::ApplicationTable(chunk_index) => self.rows.get_chunk(chunk_index),
+            ChunkId::ApplicationValue => {
+                Some(self.value_cache.get_chunk(self.staking.get_state().clone()))
+            }
+            ChunkId::ApplicationQueue(chunk_index) => self.staking.get_queue_chunk(chunk_index),
+            ChunkId::ApplicationTable(chunk_index) => self.rows.0.get_chunk(chunk_index),
             _ => None,
         }
     }
 
     fn decode_chunk(id: ChunkId, bytes: &[u8]) -> Result<Chunk, DecodeError> {
         match id {
-            ChunkId::ApplicationValue => Chunk::decode_value::<Membership>(bytes),
-            _ => Rows::decode_chunk(bytes),
+            ChunkId::ApplicationQueue(_) => Releases::decode_chunk(bytes),
+            ChunkId::ApplicationTable(_) => StateMap::decode_chunk(bytes),
+            _ => Chunk::decode_value::<Arc<StakingState>>(bytes),
         }
     }
 
     fn restore_snapshot(chunks: ApplicationChunks, _earlier: Option<&Self>) -> Option<Self> {
-        Some(Self::new(chunks.value.into_value()?, Rows::from_chunks(chunks.table)?))
+        let ApplicationChunks { value, queue, queue_offset, table } = chunks;
+        let state = Arc::clone(&**value.into_value::<Arc<StakingState>>()?);
+        Some(Self {
+            rows: Rows(StateMap::from_chunks(table)?),
+            staking: Staking::restore_snapshot(state, queue, queue_offset)?,
+            value_cache: ValueCache::default(),
+        })
     }
 }

@@ -3,9 +3,9 @@
 use std::path::Path;
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use handoff_key_value::{Cluster, TIMEOUT, get_value};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_handoff-key-value");
 
@@ -21,9 +21,22 @@ fn run_command(directory: &Path, arguments: &str) -> Result<Value> {
 async fn a_chain_of_the_store_is_checked_exported_and_recovered() -> Result<()> {
     let cluster = Cluster::start_nodes(Path::new(PROGRAM), 1500).await?;
     let nodes = cluster.local.list_nodes();
-    cluster.put_values(&[("greeting".into(), "hello".into())]).await?;
-    cluster.wait_for_handoffs(1).await?;
     let (directory, url) = (&nodes[0].directory, nodes[0].node.client.get_url());
+    let write = format!(
+        "write --owner-key owner.key --node {url} --put greeting=hello --require-absent greeting"
+    );
+    assert_eq!(
+        run_command(directory, &format!("{write} --dry-run"))?["transaction"]["action"]["work"],
+        256
+    );
+    assert_eq!(run_command(directory, &write)?["result"], json!({ "code": 0, "data": "0000" }));
+    let error = run_command(directory, &write).err().context("the requirement was met twice")?;
+    assert!(error.to_string().contains("the application returned code 1"), "{error}");
+    cluster.wait_for_handoffs(1).await?;
+    for (key, expected) in [("greeting", json!("hello")), ("a/b?%ü", Value::Null)] {
+        let arguments = format!("verify-state {key} --node {url} --genesis ../../genesis.json");
+        assert_eq!(run_command(directory, &arguments)?["value"], expected);
+    }
     assert_eq!(run_command(directory, &format!("state greeting --node {url}"))?["value"], "hello");
     assert_eq!(run_command(directory, "config check")?["chain_name"], "key-value-demo");
     cluster.local.stop_nodes().await?;
@@ -45,7 +58,12 @@ async fn a_chain_of_the_store_is_checked_exported_and_recovered() -> Result<()> 
     let reports = "../0.json ../1.json ../2.json ../3.json";
     let export =
         run_command(directory, &format!("export --accept-loss --output-directory . {reports}"))?;
-    assert_eq!(export["log_size"], 1);
+    assert_eq!(export["log_size"], 2);
+    let rows = std::fs::read_to_string(directory.join("rows.jsonl"))?;
+    assert_eq!(
+        serde_json::from_str::<Value>(&rows)?,
+        json!({ "key": "greeting", "value": "hello" })
+    );
     let plan = run_command(directory, &format!("recover plan {reports}"))?;
     let plan_hash = plan["plan_hash"].as_str().unwrap_or_default();
     for node in &nodes {

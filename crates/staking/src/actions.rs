@@ -248,6 +248,15 @@ impl Staking {
         require(is_owner, Rejection::NotValidator)
     }
 
+    /// Whether `body` is a system action of an account that owns stake or has an offer of a validator.
+    /// An application must not refuse those, since such an account may have no balance.
+    pub fn is_owner_action(&self, context: &ExecutionContext, body: &TransactionBody) -> bool {
+        let is_authorized = |action| self.authorize_action(context, &body.sender, action).is_ok();
+        body.action.is_stake_change()
+            && (self.has_owner(context.epoch_state, &body.sender)
+                || body.action.get_free_action().is_some_and(is_authorized))
+    }
+
     /// Implements [`handoff_chain::Admission::predict_rejection`]. The owners are few, so their
     /// actions other than a join are not examined.
     pub fn predict_rejection(

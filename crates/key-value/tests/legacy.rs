@@ -1,7 +1,7 @@
-//! Every acknowledged put can be read.
+//! The rules of `key-value/1`.
 
 use handoff_chain::Chain;
-use handoff_key_value::KeyValueStore;
+use handoff_key_value::LegacyStore;
 use handoff_ledger::testing::{TestChain, build_parameters};
 use handoff_types::{Action, Amount, Outcome, ProtocolVersion, PublicKey, Rejection};
 
@@ -9,7 +9,7 @@ use handoff_types::{Action, Amount, Outcome, ProtocolVersion, PublicKey, Rejecti
 fn put_of_an_invalid_key_is_rejected_unless_an_earlier_release_built_its_block() {
     let rejection = Outcome::Rejected(Rejection::NoEffect);
     let mut chain = TestChain::with_current_rules(1, build_parameters());
-    chain.ledger = Chain::from_genesis::<KeyValueStore>(&chain.genesis, &chain.balances).unwrap();
+    chain.ledger = Chain::from_genesis::<LegacyStore>(&chain.genesis, &chain.balances).unwrap();
     for (protocol_version, key, expected) in [
         (ProtocolVersion::V3, "old.name", Outcome::Transferred),
         (ProtocolVersion::V4, "user-name", Outcome::Transferred),
