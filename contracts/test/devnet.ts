@@ -81,10 +81,11 @@ export async function startDevnet(
   context: TestContext,
   options: string,
   churn = 0,
+  program = BINARY,
 ): Promise<Devnet> {
   assert.ok(BINARY, "HANDOFF_BINARY must be the path of the handoff binary");
   const command = `devnet --validators 4 --churn ${churn} --directory . ${options}`;
-  const directory = await startProcess(context, BINARY, "devnet.json", () => command.split(" "));
+  const directory = await startProcess(context, program, "devnet.json", () => command.split(" "));
   const manifestPath = join(directory, "devnet.json");
   const { nodes } = JSON.parse(readFileSync(manifestPath, "utf8")) as Pick<Devnet, "nodes">;
   const urls = nodes.map((node) => node.api_url);

@@ -14,6 +14,7 @@ import type { Handoff } from "./generation.js";
 import type { Heartbeat } from "./heartbeats.js";
 import type { Commit, Cursor, LogPage } from "./log.js";
 import { MAX_RECEIPT_PAGE_SIZE, type ReceiptPage } from "./page.js";
+import type { StateProof, StateValue } from "./state.js";
 import type { SignedMessage } from "./statement.js";
 import type { Transaction } from "./transaction.js";
 import type { Receipt } from "./verifier.js";
@@ -231,6 +232,11 @@ export class NodeClient {
     return this.requestJson(`/v1/accounts/${account}/proof${query}`);
   }
 
+  getStateProof(key: string, minPosition?: number): Promise<StateProof> {
+    const query = minPosition === undefined ? "" : `?min_position=${minPosition}`;
+    return this.requestJson(`/v1/state/${encodeURIComponent(key)}/proof${query}`);
+  }
+
   async getConsistencyProof(oldSize: number, newSize: number): Promise<Hex[]> {
     const path = `/v1/consistency-proof?old_size=${oldSize}&new_size=${newSize}`;
     return (await this.requestJson<{ proof: Hex[] }>(path)).proof;
@@ -351,6 +357,11 @@ export class Client {
 
   async getAccount(account: string): Promise<AccountInfo> {
     return this.getJson(`/v1/accounts/${parseAccount(account)}`);
+  }
+
+  /** Returns the present value of `key` in an application other than the ledger, without a proof. */
+  async getStateValue(key: string): Promise<StateValue> {
+    return this.getJson(`/v1/state/${encodeURIComponent(key)}`);
   }
 
   /** Returns the balance after exactly the entries below `logSize`. */

@@ -21,6 +21,7 @@ export type VerificationErrorCode =
   | "invalid_consistency_proof"
   | "conflicting_log"
   | "invalid_balance_proof"
+  | "invalid_state_proof"
   | "history_replaced"
   | "missing_history"
   | "unknown_trusted_hash";

@@ -26,7 +26,9 @@ export {
 } from "./page.js";
 export type { ParameterChanges, Proposal } from "./proposal.js";
 export * from "./signer.js";
+export * from "./state.js";
 export * from "./statement.js";
+export type { TableProof } from "./table.js";
 export * from "./threshold.js";
 export * from "./transaction.js";
 export * from "./verifier.js";

@@ -31,6 +31,7 @@ import {
   fetchOlderHistory,
   fetchPage,
 } from "./provider.js";
+import { type ProvenValue, verifyStateValue } from "./state.js";
 import { decodeCheckpoint } from "./statement.js";
 import { type Receipt, type TrustedState, getLatestEpoch, verifyReceipt } from "./verifier.js";
 
@@ -229,6 +230,29 @@ export class LightClient {
         throw new VerificationError(
           "invalid_balance_proof",
           `${node.url} sent account ${proven.account} at log size ${proven.log_size}, expected ${expected} at ${minLogSize} or later`,
+        );
+      }
+      await checkLog(node, trusted, proof.checkpoint);
+      verification.state = state;
+      return { content: proven };
+    });
+  }
+
+  /**
+   * Returns the verified value of `key` in the application's state map, at a checkpoint that includes
+   * the entry at `minPosition`. Without it, a node may present an old value.
+   */
+  fetchStateValue(key: string, minPosition?: number): Promise<Update & ProvenValue> {
+    return this.#enqueueCall(async (verification) => {
+      const { node, trusted } = verification;
+      const proof = { ...(await node.getStateProof(key, minPosition)), key };
+      await verification.followHandoffs(proof.checkpoint);
+      const { state, proven } = verifyStateValue(verification.state, proof, this.getTimeMs());
+      const minLogSize = (minPosition ?? -1) + 1;
+      if (proven.log_size < minLogSize) {
+        throw new VerificationError(
+          "invalid_state_proof",
+          `${node.url} sent log size ${proven.log_size}, expected ${minLogSize} or later`,
         );
       }
       await checkLog(node, trusted, proof.checkpoint);

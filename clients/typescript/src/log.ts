@@ -11,6 +11,7 @@ const OUTCOME_TYPES = [
   "vote_recorded",
   "proposal_passed",
   "account_created",
+  "application",
 ] as const;
 const REJECTIONS = [
   "insufficient_balance",
@@ -35,7 +36,16 @@ const REJECTIONS = [
 
 export type Rejection = (typeof REJECTIONS)[number];
 
-/** A rejected transaction is in the log too, and has a valid receipt: check `outcome`. */
+/** What the application returned for an application transaction. A `code` of 0 is a success. */
+export interface ApplicationResult {
+  code: number;
+  data: Hex;
+}
+
+/**
+ * A rejected transaction is in the log too, and has a valid receipt: check `outcome`. It has a
+ * `reason`, or the `result` of an application transaction.
+ */
 export type Outcome =
   | {
       outcome: "success";
@@ -44,8 +54,9 @@ export type Outcome =
       vote?: "recorded" | "passed";
       /** What a transfer that created its recipient paid instead of the lower transaction fee. */
       account_fee?: string;
+      result?: ApplicationResult;
     }
-  | { outcome: "rejected"; reason: Rejection };
+  | { outcome: "rejected"; reason?: Rejection; result?: ApplicationResult };
 
 export type Commit = Outcome & { id: Hex; position: number; epoch: number };
 
@@ -94,6 +105,10 @@ export function readOutcome(reader: Reader): Outcome {
       return { outcome: "success", effective_epoch: reader.readNumber(), vote: "passed" };
     case "account_created":
       return { outcome: "success", account_fee: String(reader.readInteger(16)) };
+    case "application": {
+      const result = { code: reader.readNumber(4), data: reader.readHex(reader.readNumber(4)) };
+      return { outcome: result.code === 0 ? "success" : "rejected", result };
+    }
   }
 }
 

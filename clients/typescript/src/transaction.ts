@@ -20,6 +20,8 @@ import {
 import { type Proposal, checkProposalForm, encodeProposal, readProposal } from "./proposal.js";
 
 export const MAX_REFERENCE_BYTES = 64;
+export const MAX_APPLICATION_BYTES = 65_536;
+export const MAX_APPLICATION_WORK = 65_536;
 const DEFAULT_LIFETIME_MS = 60_000;
 const TRANSACTION_TAG = "handoff/transaction/v1";
 const EXPIRY_BYTES = 6;
@@ -37,6 +39,7 @@ const ACTION_TYPES = [
   "vote",
   "retract_vote",
   "accept_ownership",
+  "application",
 ] as const;
 
 export interface ProvenKeys {
@@ -57,7 +60,8 @@ export type Action =
   | { type: "withdraw"; epoch: Uint64 }
   | { type: "set_owner"; owner: Hex }
   | { type: "accept_ownership"; account: Hex }
-  | { type: "vote" | "retract_vote"; proposal: Proposal };
+  | { type: "vote" | "retract_vote"; proposal: Proposal }
+  | { type: "application"; work: number; data: Hex };
 
 export interface TransactionBody {
   sender: Hex;
@@ -86,6 +90,13 @@ export interface TransferOptions {
   nonce?: bigint;
   /** Unix time; one minute from now by default. */
   expiresAtMs?: number;
+}
+
+export interface ApplicationOptions extends Pick<TransferOptions, "nonce" | "expiresAtMs"> {
+  /** At most 65,536 bytes, which only the chain's application interprets. */
+  data: Uint8Array;
+  /** What the application needs for this data, from 0 to 65,536. The default is 0. */
+  work?: number;
 }
 
 export function computeChainId(chainName: string): Hex {
@@ -159,6 +170,10 @@ function encodeActionFields(action: Action): Uint8Array[] {
     case "vote":
     case "retract_vote":
       return encodeProposal(action.proposal);
+    case "application": {
+      const data = decodeHex("data", action.data);
+      return [encodeInteger("work", action.work, 4), encodeInteger("data", data.length, 4), data];
+    }
   }
 }
 
@@ -196,6 +211,8 @@ function readAction(reader: Reader): Action {
     case "vote":
     case "retract_vote":
       return { type, proposal: readProposal(reader) };
+    case "application":
+      return { type, work: reader.readNumber(4), data: reader.readHex(reader.readNumber(4)) };
   }
 }
 
@@ -262,12 +279,21 @@ function invertBoundFlag(signature: Uint8Array): Uint8Array {
   return copy;
 }
 
+function checkLimit(name: string, actual: number, limit: number): void {
+  if (actual > limit)
+    throw createMalformedError(`${name} is ${actual}, above the limit of ${limit}`);
+}
+
 function checkForm({ expires_at_ms, action }: TransactionBody): void {
   encodeInteger("expires_at_ms", expires_at_ms, EXPIRY_BYTES);
   if ("address" in action && !isDialableAddress(action.address)) {
     throw createMalformedError(`address is ${JSON.stringify(action.address)}, expected host:port`);
   }
   if ("proposal" in action) checkProposalForm(action.proposal);
+  if (action.type === "application") {
+    checkLimit("the length of data", action.data.length / 2, MAX_APPLICATION_BYTES);
+    checkLimit("work", action.work, MAX_APPLICATION_WORK);
+  }
   if (action.type !== "transfer") return;
   if (BigInt(action.amount) === 0n) throw createMalformedError("amount must be positive");
   if (/\p{Surrogate}/u.test(action.reference)) {
@@ -351,6 +377,20 @@ export function buildTransferBody(sender: Hex, options: TransferOptions): Transa
       amount: String(amount),
       reference,
     },
+  };
+}
+
+/** Returns the body of an application transaction, for `signTransaction` or `signTransactionAsync`. */
+export function buildApplicationBody(sender: Hex, options: ApplicationOptions): TransactionBody {
+  const { data, work = 0, nonce = sampleNonce() } = options;
+  encodeInteger("nonce", nonce, 8);
+  // A JavaScript caller may pass text, whose characters would be read as bytes.
+  if (!(data instanceof Uint8Array)) throw createMalformedError("data must be a Uint8Array");
+  return {
+    sender,
+    nonce: String(nonce),
+    expires_at_ms: options.expiresAtMs ?? Date.now() + DEFAULT_LIFETIME_MS,
+    action: { type: "application", work, data: bytesToHex(data) },
   };
 }
 

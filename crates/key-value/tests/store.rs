@@ -4,12 +4,14 @@
 use std::convert::Infallible;
 
 use handoff_chain::{Chain, Refusal};
+use handoff_client::api::StateProofInfo;
 use handoff_client::verifier::{TrustedState, VerifyError, read_state_value};
 use handoff_key_value::{AtomicWrite, KeyValueStore, MAX_OPERATION_COUNT, Operation, WriteResult};
 use handoff_ledger::testing::{TestChain, build_parameters, build_transfer, derive_account};
 use handoff_types::{
     Action, Epoch, Outcome, ProtocolVersion, Rejection, Stake, StateProof, encode,
 };
+use serde_json::{Value, json};
 
 fn create_chain(protocol_version: ProtocolVersion) -> TestChain {
     let template = TestChain::with_current_rules(6, build_parameters());
@@ -167,34 +169,66 @@ fn stake_is_bonded_from_the_map_and_returns_to_it_also_after_a_restart() {
     assert_eq!(restored.compute_checkpoint(), chain.ledger.compute_checkpoint());
 }
 
-#[test]
-fn a_proof_shows_a_value_or_an_absence_and_nothing_else() {
+/// Returns the content of `vectors/state_proofs.json`, and checks each case.
+fn generate_proof_vectors() -> Value {
     let chain = &mut create_chain(ProtocolVersion::V6);
-    commit_write(chain, vec![build_put("k1", "1"), build_put("k3", "3"), build_put("k5", "5")]);
-    let old_path = chain.ledger.prove_state("k5").unwrap();
+    // The last two keys have the opposite order in UTF-16.
+    let rows = [("k1", "1"), ("k3", ""), ("k5", "5"), ("\u{ff61}", "7"), ("\u{1f600}", "9")];
+    commit_write(chain, rows.map(|(key, value)| build_put(key, value)).into());
+    let (state, now_ms) = (TrustedState::from_genesis(&chain.genesis).unwrap(), chain.time_ms);
+    let checkpoint = chain.sign_checkpoint(chain.ledger.compute_checkpoint());
+    let snapshot = chain.ledger.take_snapshot();
+    let prove_key = |key| snapshot.prove_state(key).unwrap();
     commit_write(chain, vec![Operation::Delete { key: "k5".into() }]);
-    let (state, checkpoint) = (
-        TrustedState::from_genesis(&chain.genesis).unwrap(),
-        chain.sign_checkpoint(chain.ledger.compute_checkpoint()),
-    );
-    let verify_value = |key: &str, path| {
-        let proof = StateProof { key: key.into(), path, checkpoint: checkpoint.clone() };
-        state.verify_state_page(&proof, chain.time_ms).and_then(|_| read_state_value(&proof))
-    };
-    let prove_key = |key| chain.ledger.prove_state(key).unwrap();
-    for (key, expected) in
-        [("a", None), ("k1", Some("1")), ("k2", None), ("k3", Some("3")), ("k5", None)]
-    {
-        assert_eq!(verify_value(key, prove_key(key)), Ok(expected.map(Into::into)), "{key}");
-    }
     let mut altered = prove_key("k1");
     *altered.page.last_mut().unwrap() = b'2';
-    for (key, path) in
-        [("k3", prove_key("k1")), ("k1", prove_key("k3")), ("k5", old_path), ("k1", altered)]
-    {
-        assert!(
-            matches!(verify_value(key, path), Err(VerifyError::InvalidStateProof { .. })),
-            "{key}"
-        );
+
+    let valid = [
+        ("a", None),
+        ("k1", Some("1")),
+        ("k2", None),
+        ("k3", Some("")),
+        ("\u{ff62}", None),
+        ("\u{1f601}", None),
+    ];
+    let invalid = [
+        ("k3", prove_key("k1")),
+        ("k1", prove_key("k3")),
+        ("\u{1f600}", prove_key("\u{ff61}")),
+        ("\u{ff61}", prove_key("\u{1f600}")),
+        ("k5", chain.ledger.prove_state("k5").unwrap()),
+        ("k1", altered),
+    ];
+    let cases = (valid.map(|(key, value)| (key, prove_key(key), Some(value))).into_iter())
+        .chain(invalid.map(|(key, path)| (key, path, None)));
+    let check_case = |(key, path, expected): (&str, _, Option<Option<&str>>)| {
+        let proof = StateProof { key: key.into(), path, checkpoint: checkpoint.clone() };
+        match (
+            state.verify_state_page(&proof, now_ms).and_then(|_| read_state_value(&proof)),
+            expected,
+        ) {
+            (Ok(actual), Some(expected)) => assert_eq!(actual, expected.map(Into::into), "{key}"),
+            (Err(VerifyError::InvalidStateProof { .. }), None) => {}
+            (actual, _) => panic!("the proof of {key} gave {actual:?}, expected {expected:?}"),
+        }
+        json!({
+            "proof": StateProofInfo::from(proof),
+            "value": expected.flatten().map(hex::encode),
+            "error": expected.is_none().then_some("invalid_state_proof"),
+        })
+    };
+    json!({ "state": state, "now_ms": now_ms, "cases": Vec::from_iter(cases.map(check_case)) })
+}
+
+/// With `REWRITE_VECTORS` set, it writes the file first.
+#[test]
+fn a_proof_shows_a_value_or_an_absence_and_nothing_else() {
+    let (path, expected) = (
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/state_proofs.json"),
+        generate_proof_vectors(),
+    );
+    if std::env::var_os("REWRITE_VECTORS").is_some() {
+        std::fs::write(path, format!("{expected:#}\n")).unwrap();
     }
+    assert_eq!(serde_json::from_slice::<Value>(&std::fs::read(path).unwrap()).unwrap(), expected);
 }

@@ -76,6 +76,7 @@ impl Metrics {
             Resolution::Duplicate { .. } => "duplicate",
             Resolution::Expired => "expired",
             Resolution::ExpiryTooFar => "expiry_too_far",
+            Resolution::Refused(refusal) if !refusal.concerns_account() => "refused",
             Resolution::Refused(_) => "unknown_account",
             Resolution::Evicted => "evicted",
             Resolution::Overloaded | Resolution::SenderOverloaded => "overloaded",

@@ -103,6 +103,16 @@ pub enum Refusal {
     Application(&'static str),
 }
 
+impl Refusal {
+    /// Whether the cause is the sender or the recipient, and not the action's version or data.
+    pub fn concerns_account(&self) -> bool {
+        !matches!(
+            self,
+            Self::InactiveVersion { .. } | Self::InsufficientWork { .. } | Self::Application(_)
+        )
+    }
+}
+
 /// What an application may read of the rest of the state.
 #[derive(Clone, Copy)]
 pub struct ExecutionContext<'a> {

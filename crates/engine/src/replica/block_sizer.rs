@@ -10,6 +10,7 @@ use std::time::Duration;
 use handoff_consensus::TuningProfile;
 use handoff_mempool::FlowTuning;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
+use handoff_types::{Action, Payload, Transaction};
 
 const TUNING: FlowTuning = FlowTuning::DEFAULT;
 const TRANSFER_BYTES: usize = 165;
@@ -17,6 +18,15 @@ const SECOND: Duration = Duration::from_secs(1);
 /// The limit grows with the rate in this time, which is about a wide-area commit's delay. A shorter
 /// time would let the limit outgrow the feedback, and a longer one leaves a burst waiting.
 const BURST_WINDOW: Duration = Duration::from_millis(333);
+
+/// Returns the number of transfers that take as much of a block as the transactions of `payload`.
+pub(super) fn count_transfer_equivalents(payload: &Payload) -> usize {
+    let count_equivalents = |transaction: &Transaction| match transaction.body.action {
+        Action::Application { .. } => transaction.compute_weight().div_ceil(TRANSFER_BYTES),
+        _ => 1,
+    };
+    payload.transactions.iter().map(count_equivalents).sum()
+}
 
 #[derive(Default)]
 pub(super) struct BlockSizer {

@@ -14,6 +14,7 @@ use handoff_types::{
 use super::Replica;
 use super::block_fetcher::FetchContext;
 use super::block_server::MAX_FETCHED_BLOCKS;
+use super::block_sizer::count_transfer_equivalents;
 use super::proposing::MAX_RELAYED_INLINE_BYTES;
 use crate::payload::ReplicaEvent;
 use crate::penalties::Sender;
@@ -238,7 +239,7 @@ impl Replica {
     pub(super) fn record_proposed_block(&mut self, block: &Block, now: Duration) {
         tracing::trace!(epoch = %block.header.epoch, round = %block.header.round, "has the payload");
         self.payloads.events.push(ReplicaEvent::Proposed(Box::new(block.clone())));
-        self.block_sizer.record_block(block.payload.transactions.len(), now);
+        self.block_sizer.record_block(count_transfer_equivalents(&block.payload), now);
         if let Some(switch) = block.payload.get_switch() {
             self.predicted_leader = predict_first_leader(self.get_state(), &block.header, switch);
         }

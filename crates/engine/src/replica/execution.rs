@@ -16,6 +16,7 @@ use handoff_types::{
 };
 
 use super::Replica;
+use super::block_sizer::count_transfer_equivalents;
 use super::epochs::Environment;
 use super::generations::lacks_generation;
 use crate::payload::ReplicaEvent;
@@ -251,8 +252,10 @@ impl Replica {
         for block in &committed.blocks {
             self.block_server.add_block(block.clone());
             if !matches!(origin, Origin::Consensus | Origin::Synchronizer) {
-                self.block_sizer
-                    .record_block(block.payload.transactions.len(), host.get_time().monotonic);
+                self.block_sizer.record_block(
+                    count_transfer_equivalents(&block.payload),
+                    host.get_time().monotonic,
+                );
             }
         }
         self.begin_job(origin, committed.blocks, host);

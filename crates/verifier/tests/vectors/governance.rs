@@ -1,9 +1,9 @@
-//! `governance.json` and `account_fee.json`: the actions, outcomes and parameters that release 0.3.0 lacks.
+//! `governance.json`, `account_fee.json` and `application.json`: the actions, outcomes and parameters that release 0.3.0 lacks.
 
 use handoff_api::Entry;
 use handoff_types::{
-    Action, Amount, ChainId, Epoch, Genesis, Hash, LogEntry, Outcome, ParameterChanges, Parameters,
-    Position, Proposal, Rejection, Stake,
+    Action, Amount, ApplicationResult, ChainId, Epoch, Genesis, Hash, LogEntry, Outcome,
+    ParameterChanges, Parameters, Position, Proposal, Rejection, Stake,
 };
 use serde::{Deserialize, Serialize};
 
@@ -90,6 +90,20 @@ pub fn generate_account_fee(mut genesis: Genesis) -> GovernanceVectors {
     )
 }
 
+/// Returns the content of `application.json`.
+pub fn generate_application(genesis: Genesis) -> GovernanceVectors {
+    let cases = [
+        (0, &b""[..], 0, &b""[..]),
+        (128, b"\x00\xff", 0, b"\x01"),
+        (65_536, b"data", u32::MAX, b"cause"),
+    ];
+    let results = cases.map(|(work, data, code, result_data)| {
+        let result = ApplicationResult::new(code, result_data).expect("the data is short");
+        (Action::Application { work, data: data.into() }, Outcome::Application(result))
+    });
+    build_vectors(genesis, results)
+}
+
 fn build_vectors(
     genesis: Genesis,
     results: impl IntoIterator<Item = (Action, Outcome)>,
@@ -116,6 +130,7 @@ fn governance_encodings_are_unchanged_and_survive_their_json() {
     for (file_name, expected) in [
         ("governance.json", generate_governance(read_vectors("genesis.json"))),
         ("account_fee.json", generate_account_fee(read_vectors("genesis.json"))),
+        ("application.json", generate_application(read_vectors("genesis.json"))),
     ] {
         let stored: GovernanceVectors = read_vectors(file_name);
         assert_eq!(stored, expected);

@@ -4,14 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
 use handoff_api::{COMMIT_TIMEOUT_MS, Commit, ErrorCode, TransactionStatus};
 use handoff_chain::Refusal;
 use handoff_engine::Resolution;
+use handoff_types::limits::MAX_APPLICATION_BYTES;
 use handoff_types::{Transaction, TransactionId};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::http::reads::{BARRIER_TIMEOUT, SharedBarrier};
 use crate::http::request::{PathParameter, Query, parse_json, read_body};
@@ -21,6 +23,8 @@ use crate::http::{Api, ApiState, Error, Result};
 use crate::submissions::{Stage, Submission, SubmissionState};
 
 pub const MAX_TRANSACTION_BYTES: usize = 16 << 10;
+/// The JSON of an application transaction has two hex digits for each byte of its data.
+const MAX_APPLICATION_BODY_BYTES: usize = MAX_TRANSACTION_BYTES + 2 * MAX_APPLICATION_BYTES;
 /// This covers the JSON of a transfer's status.
 const STATUS_BYTES: usize = 192;
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(COMMIT_TIMEOUT_MS);
@@ -185,9 +189,7 @@ fn describe_refusal(refusal: Refusal) -> Error {
     let code = match refusal {
         // No later state accepts this signature.
         Refusal::UnboundSignature { .. } => ErrorCode::InvalidTransaction,
-        Refusal::InactiveVersion { .. }
-        | Refusal::InsufficientWork { .. }
-        | Refusal::Application(_) => ErrorCode::Refused,
+        _ if !refusal.concerns_account() => ErrorCode::Refused,
         _ => ErrorCode::UnknownAccount,
     };
     Error::new(code, refusal.to_string())
@@ -231,12 +233,28 @@ pub async fn submit_transaction(
     run_submission(&api, body, query.wait != Some(false)).await
 }
 
+/// A body above [`MAX_TRANSACTION_BYTES`] counts toward the incoming batches until its permit is dropped.
+async fn read_transaction(
+    api: &Api,
+    body: Body,
+) -> Result<(Transaction, Option<OwnedSemaphorePermit>)> {
+    let is_ledger = api.node.genesis.spec.application.is_none();
+    let max_bytes = if is_ledger { MAX_TRANSACTION_BYTES } else { MAX_APPLICATION_BODY_BYTES };
+    let declared_bytes =
+        body.size_hint().upper().unwrap_or(u64::MAX).min(max_bytes as u64) as usize;
+    let acquire_permit = || api.incoming_batch_bytes.acquire_permits(declared_bytes);
+    let permit = (declared_bytes > MAX_TRANSACTION_BYTES).then(acquire_permit).transpose();
+    let permit = permit.map_err(|error| api.delay_submission(error))?;
+    let bytes = read_body(body, max_bytes).await?;
+    Ok((parse_json(&bytes)?, permit.filter(|_| bytes.len() > MAX_TRANSACTION_BYTES)))
+}
+
 pub(super) async fn run_submission(
     api: &Arc<Api>,
     body: Body,
     should_wait: bool,
 ) -> Result<Response> {
-    let transaction = parse_json(&read_body(body, MAX_TRANSACTION_BYTES).await?)?;
+    let (transaction, _permit) = read_transaction(api, body).await?;
     let submission = api.signatures.submit_transaction(transaction).await;
     let submission = submission.map_err(|error| api.delay_submission(error))?;
     wait_for_submission(&submission, should_wait).await;
