@@ -169,3 +169,37 @@ impl Actor for Verifier {
         Ok(None)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use handoff_crypto::SigningKey;
+    use handoff_types::limits::MAX_APPLICATION_WORK;
+    use handoff_types::{ChainId, Nonce, Payload, TransactionBody};
+
+    use super::*;
+
+    #[test]
+    fn no_vote_vouches_for_an_action_of_a_later_version_or_for_too_much_work() {
+        let (chain_id, key) = (ChainId::from_name("test"), SigningKey::from_seed(&[1; 32]));
+        let mut verifier = Verifier::new((&chain_id).into(), 1, Randomness::from_seed(1));
+        let mut verify_transactions = |count, version| {
+            let sign_body = |nonce| {
+                let action = Action::Application { work: MAX_APPLICATION_WORK, data: [].into() };
+                let (sender, nonce) = (key.get_public_key(), Nonce(nonce));
+                TransactionBody { sender, nonce, expires_at_ms: 1, action }.sign(&chain_id, &key)
+            };
+            let payload =
+                Payload { transactions: (0..count).map(sign_body).collect(), ..Payload::default() };
+            verifier.verify_payload(&payload.into(), None, version)
+        };
+        assert!(matches!(
+            verify_transactions(1, ProtocolVersion::V5),
+            Err(PayloadError::Version { .. })
+        ));
+        assert!(verify_transactions(31, ProtocolVersion::V6).is_ok());
+        assert!(matches!(
+            verify_transactions(32, ProtocolVersion::V6),
+            Err(PayloadError::Limit { .. })
+        ));
+    }
+}

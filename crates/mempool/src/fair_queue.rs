@@ -107,8 +107,11 @@ impl<T> FairQueue<T> {
         let initial_bytes = lane.bytes;
         let Capacity { mut reserved_bytes, mut shared_bytes } = capacity;
         if !id.0.is_staked {
-            // These lanes are many, so each is sure of only one value.
-            (reserved_bytes, shared_bytes) = (1, shared_bytes / self.tuning.unstaked_share_divisor);
+            // These lanes are many, so each is sure of only one value, and not of a large one.
+            (reserved_bytes, shared_bytes) = (
+                usize::from(id.1 != Class::Large),
+                shared_bytes / self.tuning.unstaked_share_divisor,
+            );
             if initial_bytes == 0 && group.lane_ids.len() >= self.tuning.max_unstaked_lane_count {
                 (reserved_bytes, shared_bytes) = (0, 0);
             }

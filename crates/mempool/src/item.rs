@@ -4,14 +4,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_types::limits::MAX_STAKE_CHANGES_PER_BLOCK;
 use handoff_types::merkle::hash_leaf;
 use handoff_types::{
-    Barrier, HashedTransaction, Transaction, TransactionId, VerifiedTransaction, get_encoded_size,
-    planted_bug,
+    Action, Barrier, HashedTransaction, Transaction, TransactionId, VerifiedTransaction,
+    get_encoded_size, planted_bug,
 };
 
 use crate::{CommittedState, FlowTuning, Resolution};
 
 /// A barrier occupies as much memory as a transfer, so it is charged almost as much.
 const BARRIER_WEIGHT: usize = 128;
+
+/// This is about one lane's share of the smallest block with 150 validators.
+const MAX_SMALL_WEIGHT: usize = 1 << 10;
 
 /// A request for space in a block.
 #[derive(Clone, Debug)]
@@ -55,7 +58,22 @@ pub enum Class {
     Urgent,
     /// Stake changes and governance votes.
     StakeChange,
+    /// Transfers and the small application transactions.
     Transfer,
+    /// The application transactions above [`MAX_SMALL_WEIGHT`]. One can exceed a lane's share of a block.
+    Large,
+}
+
+impl Class {
+    pub(crate) fn from_transaction(transaction: &Transaction) -> Self {
+        match &transaction.body.action {
+            Action::Application { .. } if transaction.compute_weight() > MAX_SMALL_WEIGHT => {
+                Self::Large
+            }
+            action if action.is_stake_change() => Self::StakeChange,
+            _ => Self::Transfer,
+        }
+    }
 }
 
 /// A transaction whose id is known.
@@ -110,10 +128,20 @@ impl<T: AsRef<Transaction>> Item<T> {
     }
 
     pub(crate) fn get_class(&self, is_urgent: bool) -> Class {
+        match self.get_transaction().map_or(Class::Urgent, Class::from_transaction) {
+            Class::Transfer if is_urgent => Class::Urgent,
+            class => class,
+        }
+    }
+
+    /// Returns the number of items that it counts as in a verification job and in a message, whose
+    /// sizes follow from [`FlowTuning::max_job_length`].
+    pub fn count_job_slots(&self) -> usize {
         match self.get_transaction() {
-            Some(transaction) if transaction.body.action.is_stake_change() => Class::StakeChange,
-            Some(_) if !is_urgent => Class::Transfer,
-            _ => Class::Urgent,
+            Some(large) if Class::from_transaction(large) == Class::Large => {
+                get_encoded_size(large).div_ceil(MAX_SMALL_WEIGHT)
+            }
+            _ => 1,
         }
     }
 
@@ -122,7 +150,7 @@ impl<T: AsRef<Transaction>> Item<T> {
     pub(crate) fn compute_weight(&self, tuning: &FlowTuning) -> usize {
         match self.get_class(false) {
             Class::StakeChange => tuning.min_block_bytes / MAX_STAKE_CHANGES_PER_BLOCK,
-            _ => self.get_transaction().map_or(BARRIER_WEIGHT, get_encoded_size),
+            _ => self.get_transaction().map_or(BARRIER_WEIGHT, Transaction::compute_weight),
         }
     }
 }

@@ -7,8 +7,10 @@
 use std::time::Duration;
 
 use foldhash::HashSet;
-use handoff_types::limits::{MAX_KEY_PROOFS_PER_BLOCK, MAX_STAKE_CHANGES_PER_BLOCK};
-use handoff_types::{Barrier, Hash, Payload, get_encoded_size};
+use handoff_types::limits::{
+    MAX_KEY_PROOFS_PER_BLOCK, MAX_STAKE_CHANGES_PER_BLOCK, MAX_TRANSACTION_BYTES,
+};
+use handoff_types::{Barrier, Hash, Payload, Transaction, get_encoded_size};
 
 use crate::budget::FeeBudget;
 use crate::fair_queue::{Capacity, FairQueue};
@@ -36,16 +38,18 @@ pub(crate) struct ProposalQueue {
     /// Stake changes take turns among themselves, since their number in a block is limited.
     stake_changes: FairQueue<QueuedItem>,
     others: FairQueue<QueuedItem>,
+    /// Large items do so too, since one turn of each of their lanes can take many blocks.
+    large: FairQueue<QueuedItem>,
 }
 
 impl ProposalQueue {
     pub fn new(tuning: FlowTuning) -> Self {
-        let [stake_changes, others] = [tuning; 2].map(FairQueue::new);
-        Self { tuning, stake_changes, others }
+        let [stake_changes, others, large] = [tuning; 3].map(FairQueue::new);
+        Self { tuning, stake_changes, others, large }
     }
 
     pub fn count_items(&self) -> usize {
-        self.stake_changes.count_values() + self.others.count_values()
+        self.stake_changes.count_values() + self.others.count_values() + self.large.count_values()
     }
 
     /// Queues `items` as far as they are within `capacity`. None may be in a block that has arrived.
@@ -58,6 +62,7 @@ impl ProposalQueue {
     ) {
         let queue = match lane_id.1 {
             Class::StakeChange => &mut self.stake_changes,
+            Class::Large => &mut self.large,
             _ => &mut self.others,
         };
         let weigh_item = |item: Item| {
@@ -69,7 +74,7 @@ impl ProposalQueue {
 
     /// Moves the items at the front of each lane to the uncommitted blocks that have them.
     pub fn remove_proposed(&mut self, proposed: &mut ProposedBlocks) {
-        for queue in [&mut self.stake_changes, &mut self.others] {
+        for queue in [&mut self.stake_changes, &mut self.others, &mut self.large] {
             queue.visit_lanes(|_, lane| {
                 while let Some(QueuedItem { item, .. }) = lane.pop_if(|queued| {
                     proposed.contains_since(&queued.item.get_id(), queued.queued_at)
@@ -95,14 +100,15 @@ impl ProposalQueue {
                     || transaction.check_validity(state).is_err()
             }
         };
-        for queue in [&mut self.stake_changes, &mut self.others] {
+        for queue in [&mut self.stake_changes, &mut self.others, &mut self.large] {
             queue.visit_lanes(|_, lane| while lane.pop_if(is_obsolete).is_some() {});
         }
     }
 
-    /// Moves items to `payload`, as far as it stays within `max_bytes`. Each lane gets an equal
-    /// share. Returns the digests of the transactions. Without a fee, execution skips any that has
-    /// become invalid since its verification.
+    /// Moves items to `payload`, as far as it stays within `max_bytes`, or within the smallest
+    /// block and one large item. Each lane gets an equal share.
+    /// Returns the digests of the transactions. Without a fee, execution skips any that has become
+    /// invalid since its verification.
     pub fn fill_payload(
         &mut self,
         payload: &mut Payload,
@@ -112,21 +118,33 @@ impl ProposalQueue {
     ) -> Vec<Hash> {
         let (state, mut notices) = (conditions.state, Vec::new());
         let mut free_bytes = max_bytes.saturating_sub(get_encoded_size(payload));
+        // Large items come first and last. At first they leave half of the block, and `min_block_bytes`.
+        let mut reserved_bytes = 0;
+        if self.large.count_values() > 0 {
+            free_bytes = free_bytes.max(self.tuning.min_block_bytes + MAX_TRANSACTION_BYTES);
+            reserved_bytes = self.tuning.min_block_bytes.max(free_bytes / 2);
+        }
         let expected_count = self.count_items().min(free_bytes / self.others.get_mean_weight());
         payload.transactions.reserve_exact(expected_count);
         let mut digests = Vec::with_capacity(expected_count);
         let mut ids = HashSet::with_capacity_and_hasher(expected_count, Default::default());
         let mut free_proof_count = MAX_KEY_PROOFS_PER_BLOCK;
-        for (queue, max_count) in
-            [(&mut self.stake_changes, MAX_STAKE_CHANGES_PER_BLOCK), (&mut self.others, usize::MAX)]
-        {
+        for class in [Class::Large, Class::StakeChange, Class::Transfer, Class::Large] {
+            let (queue, max_count) = match class {
+                Class::StakeChange => {
+                    (&mut self.stake_changes, digests.len() + MAX_STAKE_CHANGES_PER_BLOCK)
+                }
+                Class::Large => (&mut self.large, usize::MAX),
+                _ => (&mut self.others, usize::MAX),
+            };
+            let reserved_bytes = std::mem::take(&mut reserved_bytes);
             let turn_bytes = self.tuning.min_block_bytes.div_ceil(queue.count_lanes().max(1));
             queue.serve_lanes(|_, lane| {
                 let (mut used_bytes, mut has_capacity) = (0, true);
                 while used_bytes < turn_bytes
                     && let Some(QueuedItem { item, queued_at }) =
                         lane.pop_if(|QueuedItem { item, .. }| {
-                            has_capacity = count_encoded_bytes(item) <= free_bytes
+                            has_capacity = count_block_bytes(item) + reserved_bytes <= free_bytes
                                 && digests.len() < max_count
                                 && count_key_proofs(item) <= free_proof_count;
                             let is_barrier = matches!(item, Item::Barrier(_));
@@ -146,7 +164,7 @@ impl ProposalQueue {
                         continue;
                     }
                     used_bytes += item.compute_weight(&self.tuning);
-                    free_bytes -= count_encoded_bytes(&item);
+                    free_bytes -= count_block_bytes(&item);
                     free_proof_count -= count_key_proofs(&item);
                     match item {
                         Item::Barrier(barrier) => payload.barriers.push(barrier),
@@ -176,6 +194,6 @@ fn count_key_proofs(item: &Item) -> usize {
     usize::from(item.get_transaction().is_some_and(|change| change.body.action.has_key_proof()))
 }
 
-fn count_encoded_bytes(item: &Item) -> usize {
-    item.get_transaction().map_or(size_of::<Barrier>(), get_encoded_size)
+fn count_block_bytes(item: &Item) -> usize {
+    item.get_transaction().map_or(size_of::<Barrier>(), Transaction::compute_weight)
 }

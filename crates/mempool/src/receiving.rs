@@ -41,14 +41,14 @@ impl Mempool {
                 self.find_recent_requests(route, conditions.now + conditions.commit_timeout / 2);
             let Some(remaining_count) = requests.remaining_count.checked_sub(1) else { return };
             requests.remaining_count = remaining_count;
-            // The counts are of transfers and of stake changes.
-            let mut free_counts = [self.tuning.inclusion_request_length; 2];
+            // The counts are indexed by `Class`.
+            let mut free_counts = [self.tuning.inclusion_request_length; 4];
             if route.is_staked {
-                free_counts[0] = self.tuning.count_requested_transfers(conditions.validator_count);
+                free_counts[Class::Transfer as usize] =
+                    self.tuning.count_requested_transfers(conditions.validator_count);
             }
             segment.transactions.retain(|transaction| {
-                let count =
-                    &mut free_counts[usize::from(transaction.body.action.is_stake_change())];
+                let count = &mut free_counts[Class::from_transaction(transaction) as usize];
                 std::mem::replace(count, count.saturating_sub(1)) > 0
             });
             segment.barriers.truncate(self.tuning.inclusion_request_length);

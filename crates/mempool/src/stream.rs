@@ -210,7 +210,7 @@ pub(crate) struct Stream {
     /// Its order is random, so [`Stream::list_ids`] sorts the keys.
     entries: HashMap<ItemId, Box<Entry>>,
     /// The queues are indexed by [`Class`].
-    queues: [ClassQueue; 3],
+    queues: [ClassQueue; 4],
     /// Each sender's submitted stake changes that have never been sent, oldest first. Only the oldest
     /// is in a subqueue, so they keep their order, and the senders take turns. No list is empty.
     unsent_changes: HashMap<AccountId, VecDeque<(ItemId, Subqueue)>>,
@@ -223,6 +223,8 @@ pub(crate) struct Stream {
     pub submitted_count: usize,
     /// The part of `submitted_count` that is stake changes.
     stake_change_count: usize,
+    /// The weight of the items of [`Class::Large`].
+    large_bytes: usize,
     /// The most that the submitted transactions may debit from each sender. No value is 0.
     reserved_amounts: HashMap<AccountId, u128>,
     pub logged_debits: LoggedDebits,
@@ -242,6 +244,7 @@ impl Stream {
             sender_counts: HashMap::default(),
             submitted_count: 0,
             stake_change_count: 0,
+            large_bytes: 0,
             reserved_amounts: HashMap::default(),
             logged_debits: LoggedDebits::default(),
             resolutions: Vec::new(),
@@ -366,8 +369,11 @@ impl Stream {
         conditions: Conditions,
     ) -> Result<(), Resolution> {
         let class = item.get_class(false);
+        let large_bytes = if class == Class::Large { self.large_bytes } else { 0 };
+        let max_bytes = self.tuning.max_queue_bytes;
         let is_long = self.queues[class as usize].is_backlogged(&self.tuning, conditions)
-            || self.submitted_count >= max_count - max_count / RESERVE_DIVISOR;
+            || self.submitted_count >= max_count - max_count / RESERVE_DIVISOR
+            || large_bytes >= max_bytes - max_bytes / RESERVE_DIVISOR;
         let is_within_share = match item.get_transaction() {
             Some(change) if class == Class::StakeChange => {
                 // Stake changes drain slowly, and must leave room for transfers and owners' actions.
@@ -384,7 +390,8 @@ impl Stream {
             }
             _ => !is_long || self.is_sender_light(item),
         };
-        if (self.submitted_count < max_count && is_within_share) || self.contains(&item.get_id()) {
+        let has_room = self.submitted_count < max_count && large_bytes < max_bytes;
+        if (has_room && is_within_share) || self.contains(&item.get_id()) {
             Ok(())
         } else if !is_long || 2 * self.count_for_sender(item) > self.submitted_count {
             Err(Resolution::SenderOverloaded)
@@ -408,6 +415,9 @@ impl Stream {
                 _ if is_light => Some(Subqueue::LightTransfer),
                 _ => Some(Subqueue::General),
             };
+            if class == Class::Large {
+                self.large_bytes += item.compute_weight(&self.tuning);
+            }
             if let Some(subqueue) = subqueue {
                 self.queues[class as usize].unsent[subqueue as usize].push_back((id, now));
             }
@@ -456,6 +466,9 @@ impl Stream {
         let mut entry = self.entries.remove(id)?;
         entry.remove_debit_limit(&mut self.logged_debits);
         self.remove_unsent_change(get_sender_key(&entry.item), id, now);
+        if entry.class == Class::Large {
+            self.large_bytes -= entry.item.compute_weight(&self.tuning);
+        }
         if let Stage::InFlight { sequence } = entry.stage {
             self.queues[entry.class as usize].window.acknowledge_item(sequence, now);
         }
@@ -714,12 +727,16 @@ impl Stream {
                 // The stake changes of all other lanes may have key proofs.
                 window.quota_byte_time *=
                     (MAX_STAKE_CHANGES_PER_BLOCK / MAX_KEY_PROOFS_PER_BLOCK) as u32;
+            } else if index == Class::Large as usize {
+                // A block may have room for only one, so each counts as the smallest block.
+                window.min_quota_weight = self.tuning.min_block_bytes;
             }
             let (is_resend_due, lateness) = self.assess_oldest(index, bound, arrivals, conditions);
             if is_resend_due {
                 // The quota may exceed an unstaked node's link, and only a validator's complaint
                 // requires that the leader has every eligible item.
                 let min_count = match is_staked {
+                    _ if index == Class::Large as usize => self.tuning.inclusion_request_length,
                     true => self.tuning.max_job_length,
                     false => self.tuning.unstaked_resend_length,
                 };

@@ -66,15 +66,16 @@ impl UnverifiedQueue {
         now: Duration,
     ) {
         let Segment { barriers, mut urgent, mut transactions } = segment;
-        let is_change = |transaction: &mut Transaction| transaction.body.action.is_stake_change();
-        let changes = urgent
-            .extract_if(.., is_change)
-            .chain(transactions.extract_if(.., is_change))
-            .collect();
+        let is_separate =
+            |transaction: &mut Transaction| Class::from_transaction(transaction) != Class::Transfer;
+        let (changes, large) = (urgent.extract_if(.., is_separate))
+            .chain(transactions.extract_if(.., is_separate))
+            .partition(|transaction| transaction.body.action.is_stake_change());
         for (class, barriers, transactions) in [
             (Class::Urgent, barriers, urgent),
             (Class::StakeChange, Vec::new(), changes),
             (Class::Transfer, Vec::new(), transactions),
+            (Class::Large, Vec::new(), large),
         ] {
             if !(barriers.is_empty() && transactions.is_empty()) {
                 let lane_id = (route, class);
@@ -113,7 +114,7 @@ impl UnverifiedQueue {
         let (mut batches, mut free_count) = (Vec::new(), self.tuning.max_job_length);
         let (mut total_delay, mut staked_count) = (Duration::ZERO, 0);
         let turn_length = free_count.div_ceil(self.queue.count_lanes().max(1));
-        self.queue.serve_lanes(|lane_id @ (route, _), lane| {
+        self.queue.serve_lanes(|lane_id @ (route, class), lane| {
             let mut unlimited = usize::MAX;
             let allowance = match route.is_staked {
                 true => &mut unlimited,
@@ -122,7 +123,14 @@ impl UnverifiedQueue {
             };
             let length = turn_length.min(free_count).min(*allowance).min(lane.count_values());
             let (mut barriers, mut raw_transactions) = (Vec::new(), Vec::with_capacity(length));
-            for (item, arrived_at) in std::iter::from_fn(|| lane.pop_if(|_| true)).take(length) {
+            // The slots that large items take beyond one each.
+            let mut extra_count = 0;
+            while barriers.len() + raw_transactions.len() + extra_count < length
+                && let Some((item, arrived_at)) = lane.pop_if(|_| true)
+            {
+                if class == Class::Large {
+                    extra_count += item.count_job_slots() - 1;
+                }
                 if route.is_staked {
                     (total_delay, staked_count) =
                         (total_delay + now.saturating_sub(arrived_at), staked_count + 1);
@@ -137,9 +145,10 @@ impl UnverifiedQueue {
                 Vec::from_iter(HashedTransaction::hash_all(chain_id, raw_transactions));
             transactions
                 .retain(|transaction| needs_verification(lane_id, &Item::Transaction(transaction)));
-            free_count -= barriers.len() + transactions.len();
             *allowance -= transactions.len();
             if !(barriers.is_empty() && transactions.is_empty()) {
+                free_count =
+                    free_count.saturating_sub(barriers.len() + transactions.len() + extra_count);
                 batches.push(Batch { lane_id, barriers, transactions });
             }
             free_count > 0

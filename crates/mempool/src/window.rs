@@ -19,6 +19,8 @@ pub(crate) struct CreditWindow {
     pub in_flight: BTreeMap<u64, InFlight>,
     /// The time in which the quota covers one more byte.
     pub quota_byte_time: Duration,
+    /// The quota counts an item as at least this many bytes.
+    pub min_quota_weight: usize,
     next_sequence: u64,
     highest_acknowledged_sequence: u64,
     pub in_flight_bytes: usize,
@@ -78,8 +80,8 @@ impl CreditWindow {
         let (item_count, mut eligible_at, mut ids) =
             (self.in_flight.len(), self.quota_clock, Vec::new());
         for (index, (sequence, item)) in self.in_flight.iter_mut().enumerate() {
-            eligible_at =
-                eligible_at.max(item.first_sent_at) + self.quota_byte_time * item.weight as u32;
+            eligible_at = eligible_at.max(item.first_sent_at)
+                + self.quota_byte_time * item.weight.max(self.min_quota_weight) as u32;
             if index < min_count
                 || (includes_eligible && eligible_at <= now)
                 || *sequence < self.highest_acknowledged_sequence
@@ -96,6 +98,10 @@ impl CreditWindow {
     pub fn find_oldest(&self) -> Option<(u64, InclusionTimer, Duration)> {
         let (sequence, item) = self.in_flight.first_key_value()?;
         let start = self.quota_clock.max(item.first_sent_at);
-        Some((*sequence, item.timer, start + self.quota_byte_time * item.weight as u32))
+        Some((
+            *sequence,
+            item.timer,
+            start + self.quota_byte_time * item.weight.max(self.min_quota_weight) as u32,
+        ))
     }
 }

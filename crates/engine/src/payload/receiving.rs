@@ -127,7 +127,7 @@ impl PayloadActor {
             if let Some(own_identity) = self.view.targets.own_identity {
                 self.enqueue_items(self.build_relayed_route(own_identity, origin), &items, host);
             }
-            item_count += items.len();
+            item_count += items.iter().map(|(_, item)| item.count_job_slots()).sum::<usize>();
             segments.entry(origin).or_default().extend(items);
             // Two jobs of the largest transactions are within the size limit of a message.
             if item_count >= self.mempool.tuning.max_job_length {

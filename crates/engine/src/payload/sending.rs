@@ -40,6 +40,18 @@ impl ConsensusView {
     }
 }
 
+/// Takes items until they fill `slot_count` slots of a verification job.
+fn take_message_items(
+    items: &mut impl Iterator<Item = (Class, Item)>,
+    mut slot_count: usize,
+) -> impl Iterator<Item = (Class, Item)> {
+    std::iter::from_fn(move || {
+        let (class, item) = (slot_count > 0).then(|| items.next())??;
+        slot_count = slot_count.saturating_sub(item.count_job_slots());
+        Some((class, item))
+    })
+}
+
 impl PayloadActor {
     /// Sends the items that the credits cover, and returns when to send more.
     pub(super) fn send_stream(&mut self, host: &mut dyn Host) -> Option<Duration> {
@@ -128,7 +140,7 @@ impl PayloadActor {
         let mut items = items.into_iter();
         while items.len() > 0 {
             let mut segment = Segment::default();
-            segment.extend(items.by_ref().take(self.mempool.tuning.max_job_length));
+            segment.extend(take_message_items(&mut items, self.mempool.tuning.max_job_length));
             if !gateways.is_empty() {
                 let number = sole_gateway.map(|gateway| {
                     // The commit timeout includes the network's queueing delay.
