@@ -1,5 +1,6 @@
 //! The fuzz targets. Each panics if its input shows a bug. `README.md` lists what each checks.
 
+pub mod application;
 pub mod dkg_objects;
 pub mod edits;
 mod fixtures;

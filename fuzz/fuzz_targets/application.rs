@@ -1,0 +1,5 @@
+#![no_main]
+
+use handoff_fuzz::application::{check_application, list_seeds};
+
+handoff_fuzz::define_target!(check_application, list_seeds);
