@@ -49,15 +49,15 @@ test(
         handoff.buildApplicationBody(handoff.deriveAccount(seed), options),
       );
 
-    const [key, value] = ["dossier/n° 1?", "v".repeat(32_000)];
+    const [key, value] = ["dossier/n° 1?", "v".repeat(8000)];
     const write = encodeWrite([
       [PUT_TAG, key, value],
-      [PUT_TAG, "b", value],
+      ...Array.from({ length: 7 }, (): [number, string, string] => [PUT_TAG, "b", value]),
       [DELETE_TAG, "b"],
     ]);
     const commit = await client.submitTransaction(signWrite(write));
-    assert.deepEqual(commit.result, { code: 0, data: "000001" });
-    await assert.rejects(client.submitTransaction(signWrite({ ...write, work: 0 })), /needs 384/);
+    assert.deepEqual(commit.result, { code: 0, data: "0000" + "01".repeat(7) });
+    await assert.rejects(client.submitTransaction(signWrite({ ...write, work: 0 })), /needs 1152/);
     assert.equal((await client.getStateValue(key)).value, value);
 
     await waitUntil("the next epoch starts", async () => {

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use handoff_storage::SUBTREE_LENGTH;
-use handoff_store::parsers::{Subtree, decode_entries, decode_group};
+use handoff_store::parsers::{HeaderBuilder, decode_entries, decode_group, verify_object};
 use handoff_types::merkle::Frontier;
 use handoff_types::*;
 
@@ -23,7 +23,9 @@ static OBJECT: LazyLock<(Bytes, Hash)> = LazyLock::new(|| {
     let mut frontier = Frontier::default();
     entries.iter().for_each(|entry| frontier.append_leaf(entry.compute_leaf_hash()));
     let root = frontier.compute_root();
-    (Subtree::encode(entries, root).unwrap().bytes, root)
+    let (mut builder, mut bytes) = (HeaderBuilder::default(), Vec::new());
+    builder.encode_groups(&entries, &mut bytes);
+    ([&builder.finish(root).unwrap().get_bytes()[..], &bytes].concat().into(), root)
 });
 
 /// The input is a group. Its first bytes are also an offset, a length, and what to write there.
@@ -39,7 +41,7 @@ pub fn check_object(input: &[u8]) {
     }
     let bytes = Bytes::from(bytes);
     let is_decoded = decode_entries(&bytes, *root).is_some();
-    let is_verified = Subtree::verify(bytes.clone(), *root).is_some();
+    let is_verified = verify_object(&bytes, *root, |_| {}).is_some();
     assert!(is_verified == (bytes == original) && (is_decoded || !is_verified));
 }
 

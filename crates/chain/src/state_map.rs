@@ -15,8 +15,8 @@ use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use crate::{ApplicationLayout, Chunk, MerkleVector, ProvedItem};
 
 pub const MAX_STATE_KEY_BYTES: usize = 256;
-/// With this limit, a chunk of 512 rows fits a peer message.
-pub const MAX_STATE_VALUE_BYTES: usize = 32 << 10;
+/// With this limit, a chunk of 512 rows is within the 8 MiB that a catch-up accepts.
+pub const MAX_STATE_VALUE_BYTES: usize = 8 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StateMapError {

@@ -61,14 +61,18 @@ impl QueuedInput for PayloadInput {
 }
 
 fn estimate_executed_bytes(block: &ExecutedBlock) -> usize {
-    RECORD_BYTES + block.entries.len() * LOG_ENTRY_BYTES
+    let application_bytes: usize =
+        block.entries.iter().map(LogEntry::count_application_bytes).sum();
+    RECORD_BYTES + block.entries.len() * LOG_ENTRY_BYTES + application_bytes
 }
 
 impl QueuedInput for JournalInput {
     fn get_overflow_policy(&self) -> OverflowPolicy {
         let estimate_bytes = |record: &JournalRecord| {
             let JournalRecord::Block(block) = record else { return RECORD_BYTES };
-            RECORD_BYTES + block.payload.transactions.len() * TRANSACTION_BYTES
+            RECORD_BYTES
+                + (block.payload.transactions.len() * TRANSACTION_BYTES)
+                    .max(block.payload.get_size())
         };
         match self {
             Self::Append { records, .. } => OverflowPolicy::BackPressure {

@@ -36,7 +36,7 @@ impl Operation {
             Self::Require { key, value } => (key, value.as_ref()),
         };
         if StateMap::check_lengths(key, value.map_or(b"", String::as_bytes)).is_err() {
-            Err("a key needs 1 to 256 bytes, and a value at most 32,768")
+            Err("a key needs 1 to 256 bytes, and a value at most 8,192")
         } else if key == "." || key == ".." {
             Err("no URL can name the keys `.` and `..`")
         } else if key.starts_with(BALANCE_PREFIX) && !matches!(self, Self::Require { .. }) {

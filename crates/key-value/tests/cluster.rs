@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use handoff_chain::Application;
+use handoff_chain::{Application, MAX_STATE_VALUE_BYTES};
 use handoff_client::NodeClient;
 use handoff_client::api::ErrorCode;
 use handoff_devnet::{CONFIG_FILE, NetworkSpec, Signal};
@@ -13,7 +13,7 @@ use handoff_node::{Hooks, StartOptions, check_start, run_node};
 use handoff_types::{Action, Amount, Outcome, Proposal, ProtocolVersion, PublicKey, Rejection};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_handoff-key-value");
-/// The table has ten chunks.
+/// These rows take ten chunks.
 const ROW_COUNT: usize = 5000;
 
 fn build_put(key: &str) -> Operation {
@@ -66,6 +66,10 @@ async fn values_persist_through_handoffs_a_catch_up_and_a_restart() -> Result<()
     process.wait_for_exit().await?;
     let mut rows: Vec<_> =
         (0..ROW_COUNT).map(|index| (format!("key-{index}"), index.to_string())).collect();
+    // These fill at least one chunk with the longest keys and values.
+    rows.extend(
+        (0..1100).map(|index| (format!("{index:0256}"), "v".repeat(MAX_STATE_VALUE_BYTES))),
+    );
     rows.push(("overwritten".into(), "second".into()));
     cluster.put_values(&rows).await?;
     cluster.commit_write(vec![Operation::Delete { key: "deleted".into() }]).await?;

@@ -23,20 +23,21 @@ const PINNED_NODE_COUNT: usize = 3;
 
 type Model = BTreeMap<String, String>;
 
-/// Two of the longest values almost fill a transaction.
+/// The longest writes almost fill a transaction.
 fn sample_write(randomness: &mut Randomness) -> Vec<Operation> {
-    let mut sample_operation = |is_put: bool| {
+    let (put_count, length) =
+        [(2, 1), (2, 1), (2, 1), (2, 600), (2, 5000), (8, 8000)][randomness.sample_index(6)];
+    let sample_operation = |operation_index: usize| {
         let key = format!("key/{}", randomness.sample_index(KEY_COUNT));
-        let length = [1, 1, 1, 1, 600, 5000, 32_700][randomness.sample_index(7)];
         let value = randomness.sample_index(2).to_string().repeat(length);
         match randomness.sample_index(3) {
-            _ if is_put => Operation::Put { key, value },
+            _ if operation_index < put_count => Operation::Put { key, value },
             0 => Operation::Require { key, value: Some(value[..1].into()) },
             1 => Operation::Require { key, value: None },
             _ => Operation::Delete { key },
         }
     };
-    Vec::from([true, false, true, false].map(&mut sample_operation))
+    (0..put_count + 2).map(sample_operation).collect()
 }
 
 fn apply_write(model: &mut Model, operations: &[Operation]) -> WriteResult {

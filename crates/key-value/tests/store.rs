@@ -87,7 +87,7 @@ fn an_invalid_write_or_an_unknown_sender_gets_no_entry() {
         vec![build_put("a", "1"); MAX_OPERATION_COUNT + 1],
         vec![build_put("a", "1"), build_put("", "1")],
         vec![build_put(&"k".repeat(257), "1")],
-        vec![build_put("a", &"v".repeat(32_769))],
+        vec![build_put("a", &"v".repeat(8193))],
         vec![build_put("..", "1")],
         vec![build_put(&balance_key, "1")],
         vec![Operation::Delete { key: balance_key }],

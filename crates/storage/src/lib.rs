@@ -38,8 +38,8 @@ pub use disk::{
 pub use error::{ReadError, StorageError};
 pub use frame::VERSION as FORMAT_VERSION;
 pub use history::{
-    Gap, History, LogPage, PageError, SHARD_EXTENSION, SUBTREE_LENGTH, SUBTREE_PAGE_LENGTH,
-    Scrubber, SubtreeGap, SubtreePage, VerifiedPage, list_siblings,
+    Gap, History, LogPage, MAX_ENTRY_PAGE_BYTES, PageError, SHARD_EXTENSION, SUBTREE_LENGTH,
+    SUBTREE_PAGE_LENGTH, Scrubber, SubtreeGap, SubtreePage, VerifiedPage, list_siblings,
 };
 pub use inspection::{
     check_stored_genesis, count_conversion_bytes, has_genesis_file, has_journal_file,

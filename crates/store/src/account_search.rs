@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::time::Instant;
 
-use handoff_storage::{AccountIndex, AccountPage, ReadError, SUBTREE_LENGTH};
+use handoff_storage::{AccountIndex, AccountPage, MAX_ENTRY_PAGE_BYTES, ReadError, SUBTREE_LENGTH};
 use handoff_types::{AccountId, Hash, LogEntry, Position};
 
 use crate::StoredLog;
@@ -36,12 +36,16 @@ struct AccountSearch<'a> {
     budget: QueryBudget,
     /// It has all of the account's entries up to its `next_position`.
     page: AccountPage,
+    /// The bytes of the applications' data in `page`.
+    page_bytes: usize,
 }
 
 impl AccountSearch<'_> {
     fn is_complete(&self) -> bool {
         let count = self.page.entries.len();
-        count >= self.limit || (count > 0 && Instant::now() >= self.deadline)
+        count >= self.limit
+            || self.page_bytes >= MAX_ENTRY_PAGE_BYTES
+            || (count > 0 && Instant::now() >= self.deadline)
     }
 
     fn has_account(&self, entry: &LogEntry) -> bool {
@@ -85,25 +89,33 @@ impl AccountSearch<'_> {
 
     fn add_entries(&mut self, mut positions: Vec<u64>) -> Result<()> {
         positions.retain(|position| (self.page.next_position.0..self.end).contains(position));
-        let spans: Vec<_> = (positions
-            .chunk_by(|first, second| first / SPAN_LENGTH == second / SPAN_LENGTH))
-        .map(|span| span[0]..span[span.len() - 1] + 1)
-        .collect();
-        let (log, mut spans) = (self.log, &spans[..]);
-        while !spans.is_empty() && !self.is_complete() {
-            let count =
-                CONCURRENT_INDEX_COUNT.min(self.limit - self.page.entries.len()).min(spans.len());
-            for entries in
-                map_concurrently(&spans[..count], count, |span| log.read_positions(span.clone()))
-            {
-                for entry in entries? {
-                    if self.page.entries.len() < self.limit && self.has_account(&entry) {
+        let (log, mut positions) = (self.log, &positions[..]);
+        while !positions.is_empty() && !self.is_complete() {
+            let runs =
+                positions.chunk_by(|first, second| first / SPAN_LENGTH == second / SPAN_LENGTH);
+            let count = CONCURRENT_INDEX_COUNT.min(self.limit - self.page.entries.len());
+            let spans = Vec::from_iter(runs.take(count).map(|run| run[0]..run[run.len() - 1] + 1));
+            let results =
+                map_concurrently(&spans, spans.len(), |span| log.read_positions(span.clone()));
+            for (span, entries) in spans.into_iter().zip(results) {
+                let entries = entries?;
+                let read_end = span.start + entries.len() as u64;
+                for entry in entries {
+                    let has_room = self.page.entries.len() < self.limit
+                        && self.page_bytes < MAX_ENTRY_PAGE_BYTES;
+                    if has_room && self.has_account(&entry) {
                         self.page.next_position = entry.position.next();
+                        self.page_bytes += entry.count_application_bytes();
                         self.page.entries.push(entry);
                     }
                 }
+                positions =
+                    &positions[positions.partition_point(|position| *position < read_end)..];
+                // The rest of a span of large entries precedes the later spans.
+                if read_end < span.end {
+                    break;
+                }
             }
-            spans = &spans[count..];
         }
         Ok(())
     }
@@ -157,6 +169,7 @@ impl StoredLog {
             end: positions.start,
             deadline: Instant::now() + QUERY_TIMEOUT / 2,
             budget: QueryBudget::default(),
+            page_bytes: 0,
             page: AccountPage { entries: Vec::new(), next_position: Position(positions.start) },
         };
         while search.page.entries.is_empty() {

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use futures_util::{StreamExt, TryStreamExt};
 use handoff_types::{Hash, Randomness};
 use object_store::local::LocalFileSystem;
@@ -24,6 +24,8 @@ use crate::{StoreConfig, StoreError, StoreLocation, names};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// For a whole object. A subtree of transfers then needs 120 kB/s.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(120);
+/// S3 requires 5 MiB, and some servers require equal parts.
+const UPLOAD_PART_BYTES: usize = 8 << 20;
 const MAX_CAUSE_LENGTH: usize = 400;
 
 /// Returns the value of an environment variable.
@@ -171,23 +173,47 @@ impl Bucket {
 
     /// An object of more than `max_bytes` counts as altered.
     pub fn read_object(&self, name: &str, max_bytes: usize) -> Result<(Bytes, ObjectMeta)> {
+        let (bytes, metadata) = self.read_small_object(name, max_bytes)?;
+        Ok((bytes.ok_or_else(|| self.report_alteration(name))?, metadata))
+    }
+
+    /// Returns only the metadata of an object above `max_bytes`.
+    pub fn read_small_object(
+        &self,
+        name: &str,
+        max_bytes: usize,
+    ) -> Result<(Option<Bytes>, ObjectMeta)> {
         let response =
             self.run_request(name, REQUEST_TIMEOUT, self.store.get(&self.get_path(name)))?;
         let metadata = response.meta.clone();
         if metadata.size > max_bytes as u64 {
-            return Err(self.report_alteration(name));
+            return Ok((None, metadata));
         }
         let bytes = self.run_request(name, TRANSFER_TIMEOUT, response.bytes())?;
         self.read_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-        Ok((bytes, metadata))
+        Ok((Some(bytes), metadata))
     }
 
     /// Returns exactly the bytes of the nonempty `range`.
     pub fn read_range(&self, name: &str, range: Range<usize>) -> Result<Bytes> {
+        self.read_timed_range(name, range, REQUEST_TIMEOUT)
+    }
+
+    /// Is like [`Bucket::read_range`], with the timeout of a whole object.
+    pub fn read_batch(&self, name: &str, range: Range<usize>) -> Result<Bytes> {
+        self.read_timed_range(name, range, TRANSFER_TIMEOUT)
+    }
+
+    fn read_timed_range(
+        &self,
+        name: &str,
+        range: Range<usize>,
+        timeout: Duration,
+    ) -> Result<Bytes> {
         let (path, end) = (self.get_path(name), range.end as u64);
         let request = self.store.get_range(&path, range.start as u64..end);
         let started_at = std::time::Instant::now();
-        match self.run_request(name, REQUEST_TIMEOUT, request) {
+        match self.run_request(name, timeout, request) {
             Ok(bytes) if bytes.len() == range.len() => {
                 self.read_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
                 Ok(bytes)
@@ -226,6 +252,42 @@ impl Bucket {
         Ok(())
     }
 
+    /// Is like [`Bucket::write_object`] for the bytes that `write_content` passes to its argument. It
+    /// uploads them in parts, and leaves no object after an error.
+    pub fn write_large_object(
+        &self,
+        name: &str,
+        write_content: impl FnOnce(&mut dyn FnMut(Bytes) -> Result<()>) -> Result<()>,
+    ) -> Result<()> {
+        self.check_directory()?;
+        let mut upload = self.run_request(
+            name,
+            REQUEST_TIMEOUT,
+            self.store.put_multipart(&self.get_path(name)),
+        )?;
+        let mut put_part = |part: BytesMut| {
+            self.written_bytes.fetch_add(part.len() as u64, Ordering::Relaxed);
+            self.run_request(name, TRANSFER_TIMEOUT, async {
+                upload.put_part(part.freeze().into()).await
+            })
+        };
+        let mut buffer = BytesMut::new();
+        let result = write_content(&mut |bytes| {
+            buffer.extend_from_slice(&bytes);
+            while buffer.len() > UPLOAD_PART_BYTES {
+                put_part(buffer.split_to(UPLOAD_PART_BYTES))?;
+            }
+            Ok(())
+        });
+        let result = (result.and_then(|()| put_part(buffer)))
+            .and_then(|()| self.run_request(name, TRANSFER_TIMEOUT, upload.complete()));
+        if result.is_err() {
+            // The first error is the cause. Parts that remain belong to no object.
+            self.run_request(name, REQUEST_TIMEOUT, upload.abort()).ok();
+        }
+        result.map(drop)
+    }
+
     /// Writes a small object unless one of that name exists. Returns whether it did.
     pub fn create_object(&self, name: &str, bytes: Bytes) -> Result<bool> {
         self.check_directory()?;
@@ -243,10 +305,13 @@ impl Bucket {
 
     /// Writes an object, unless one of that name and length exists.
     pub fn publish_object(&self, name: &str, bytes: Bytes) -> Result<()> {
+        if self.has_object(name, bytes.len())? { Ok(()) } else { self.write_object(name, bytes) }
+    }
+
+    pub fn has_object(&self, name: &str, length: usize) -> Result<bool> {
         match self.read_metadata(name) {
-            Ok(metadata) if metadata.size == bytes.len() as u64 => Ok(()),
             Err(error) if !error.is_damage() => Err(error),
-            _ => self.write_object(name, bytes),
+            result => Ok(result.is_ok_and(|metadata| metadata.size == length as u64)),
         }
     }
 

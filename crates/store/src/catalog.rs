@@ -11,7 +11,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_storage::SUBTREE_LENGTH;
 use handoff_types::merkle::hash_leaf;
-use handoff_types::{AccountId, Hash, LogEntry, TransactionId};
+use handoff_types::{AccountId, ChainId, Hash, LogEntry, TransactionId};
 
 use crate::error::Result;
 use crate::subtree::SUBTREE_LEVEL;
@@ -112,29 +112,47 @@ impl StoredLog {
         }
         self.schedule_merge(self.get_ancestor(self.get_subtrees(node).start, node.level + 1));
     }
+}
 
-    /// Builds both indexes of the verified `entries` of one subtree.
-    pub(crate) fn build_indexes(&self, entries: &[LogEntry]) -> (CatalogRecord, Vec<Part>) {
-        let (mut accounts, mut ids) = (Vec::new(), Vec::new());
-        for (entry, offset) in entries.iter().zip(0..=u16::MAX) {
-            accounts.extend(
+/// Builds both indexes of one subtree from its verified entries, in their order.
+#[derive(Default)]
+pub(crate) struct IndexBuilder {
+    accounts: Vec<(u64, u16)>,
+    ids: Vec<(u64, u16)>,
+    first_timestamp_ms: Option<u64>,
+    expiry_range_ms: Option<(u64, u64)>,
+}
+
+impl IndexBuilder {
+    pub fn add_entries(&mut self, chain_id: &ChainId, entries: &[LogEntry]) {
+        for entry in entries {
+            let (offset, body) = (self.ids.len() as u16, &entry.transaction.body);
+            self.accounts.extend(
                 entry.iter_accounts().map(|account| (compute_account_key(account), offset)),
             );
-            ids.push((
-                get_id_key(&entry.transaction.body.compute_id(&self.settings.chain_id)),
-                offset,
-            ));
+            self.ids.push((get_id_key(&body.compute_id(chain_id)), offset));
+            self.first_timestamp_ms.get_or_insert(entry.timestamp_ms);
+            let (min_ms, max_ms) = self.expiry_range_ms.unwrap_or((u64::MAX, 0));
+            self.expiry_range_ms =
+                Some((min_ms.min(body.expires_at_ms), max_ms.max(body.expires_at_ms)));
         }
-        let [(accounts_hash, mut parts), (ids_hash, id_parts)] = [accounts, ids].map(encode_table);
+    }
+
+    pub fn finish(self) -> (CatalogRecord, Vec<Part>) {
+        let [(accounts_hash, mut parts), (ids_hash, id_parts)] =
+            [self.accounts, self.ids].map(encode_table);
         parts.extend(id_parts);
-        let expiries_ms = entries.iter().map(|entry| entry.transaction.body.expires_at_ms);
-        let record = CatalogRecord {
-            accounts_hash,
-            ids_hash,
-            first_timestamp_ms: entries[0].timestamp_ms,
-            min_expiry_ms: expiries_ms.clone().fold(u64::MAX, u64::min),
-            max_expiry_ms: expiries_ms.fold(0, u64::max),
-        };
-        (record, parts)
+        let (min_expiry_ms, max_expiry_ms) = self.expiry_range_ms.unwrap_or_default();
+        let first_timestamp_ms = self.first_timestamp_ms.unwrap_or_default();
+        (
+            CatalogRecord {
+                accounts_hash,
+                ids_hash,
+                first_timestamp_ms,
+                min_expiry_ms,
+                max_expiry_ms,
+            },
+            parts,
+        )
     }
 }

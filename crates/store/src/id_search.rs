@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use handoff_storage::SUBTREE_LENGTH;
 use handoff_types::{Hash, LogEntry, Position, TransactionId};
 
-use crate::catalog::{CatalogRecord, NodeId, find_covering_subtrees, get_id_key};
+use crate::catalog::{CatalogRecord, IndexBuilder, NodeId, find_covering_subtrees, get_id_key};
 use crate::error::Result;
 use crate::log::QUERY_TIMEOUT;
 use crate::table::TableReader;
@@ -87,11 +87,20 @@ impl StoredLog {
             async { tokio::time::timeout(QUERY_TIMEOUT, self.downloads.acquire()).await };
         let _permit =
             self.stores.get_runtime().block_on(acquisition).map_err(|_| StoreError::Overloaded)?;
-        let entries = self.load_subtree(index, root)?.entries;
+        let add_entries = |(builder, positions): &mut (IndexBuilder, Vec<_>),
+                           entries: &[LogEntry]| {
+            if record.is_none() {
+                builder.add_entries(&self.settings.chain_id, entries);
+            }
+            positions.extend(
+                entries.iter().filter(|entry| is_match(entry)).map(|entry| entry.position.0),
+            );
+        };
+        let (builder, positions) = self.fold_subtree(index, root, add_entries)?;
         if record.is_none() {
-            self.store_record(node, root, &self.build_indexes(&entries).0);
+            self.store_record(node, root, &builder.finish().0);
         }
-        Ok(entries.iter().filter(|entry| is_match(entry)).map(|entry| entry.position.0).collect())
+        Ok(positions)
     }
 
     fn read_first_timestamp_ms(&self, index: u64) -> Result<u64> {
@@ -125,11 +134,11 @@ impl StoredLog {
         let budget = QueryBudget::default();
         let search_subtree = |&index: &u64| -> Result<Option<LogEntry>> {
             if index == self.history.count_subtrees() {
-                for start in (index * SUBTREE_LENGTH..size).step_by(1024) {
-                    let entry = self
-                        .read_positions(start..size.min(start + 1024))?
-                        .into_iter()
-                        .find(has_id);
+                let mut start = index * SUBTREE_LENGTH;
+                while start < size {
+                    let entries = self.read_positions(start..size.min(start + 1024))?;
+                    start += entries.len() as u64;
+                    let entry = entries.into_iter().find(has_id);
                     if entry.is_some() {
                         return Ok(entry);
                     }

@@ -10,7 +10,6 @@ use parking_lot::Mutex;
 use crate::bucket::Bucket;
 use crate::catalog::NodeId;
 use crate::error::Result;
-use crate::log::download_subtree;
 use crate::stores::join_subtrees;
 use crate::threads::map_concurrently;
 use crate::{StoreError, StoredLog, names};
@@ -81,7 +80,7 @@ impl StoredLog {
             subtrees.reverse();
             let results =
                 map_concurrently(&subtrees, CONCURRENT_DOWNLOAD_COUNT, |(index, root)| {
-                    has_time().then(|| download_subtree(bucket, *index, *root).map(drop))
+                    has_time().then(|| bucket.scan_subtree(*index, *root, |_| {}).map(drop))
                 });
             let mut first_error = None;
             for ((index, _), result) in subtrees.into_iter().zip(results) {

@@ -27,6 +27,7 @@ mod subtree;
 mod table;
 mod tasks;
 mod threads;
+mod transfer;
 
 pub use config::{StoreConfig, StoreLocation};
 pub use error::StoreError;
@@ -40,5 +41,7 @@ pub use threads::StopSignal;
 /// The parsers of a store's bytes, for fuzzing.
 #[doc(hidden)]
 pub mod parsers {
-    pub use crate::subtree::{Subtree, SubtreeHeader, decode_entries, decode_group};
+    pub use crate::subtree::{
+        HeaderBuilder, SubtreeHeader, decode_entries, decode_group, verify_object,
+    };
 }

@@ -6,18 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use handoff_storage::{History, ReadError, SUBTREE_LENGTH, Storage, StoreCatalog};
-use handoff_types::{ChainId, Hash, Position};
+use handoff_storage::{History, SUBTREE_LENGTH, Storage, StoreCatalog};
+use handoff_types::{ChainId, Hash};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tokio::sync::Semaphore;
 
 use crate::bucket::Bucket;
-use crate::catalog::{NodeId, get_subtree_positions};
+use crate::catalog::NodeId;
 use crate::error::Result;
 use crate::stores::Task;
-use crate::subtree::{MAX_SUBTREE_BYTES, Subtree};
-use crate::{StoreError, Stores, names};
+use crate::{StoreError, Stores};
 
 const MAX_QUERIES: usize = 32;
 /// Queries download at most this many whole subtrees at once, each of which takes about 40 MB.
@@ -26,8 +25,6 @@ const MAX_DOWNLOADS: usize = 2;
 pub(crate) const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 const CACHE_BYTES: u64 = 64 << 20;
 const MAX_PENDING_MERGES: usize = 1 << 18;
-/// The history's lock is released after each read of this many entries.
-const LOCAL_BATCH_LENGTH: u64 = 1024;
 
 #[derive(Clone, Copy, Debug)]
 pub struct LogSettings {
@@ -172,43 +169,4 @@ impl StoredLog {
             ranges.map(|range| range.start.div_ceil(SUBTREE_LENGTH)..range.end / SUBTREE_LENGTH);
         subtrees.filter(|range| !range.is_empty()).collect()
     }
-
-    /// Returns `None` if the history lacks an entry of the subtree.
-    pub(crate) fn read_local_subtree(&self, index: u64, root: Hash) -> Result<Option<Subtree>> {
-        let (positions, mut entries) = (get_subtree_positions(index), Vec::new());
-        for start in positions.clone().step_by(LOCAL_BATCH_LENGTH as usize) {
-            match self.history.read_entries(Position(start), LOCAL_BATCH_LENGTH as usize) {
-                Ok(batch) if batch.len() as u64 == LOCAL_BATCH_LENGTH => {
-                    entries.reserve_exact(SUBTREE_LENGTH as usize - entries.len());
-                    entries.extend(batch);
-                }
-                Err(error @ ReadError::Storage(_)) => return Err(error.into()),
-                _ => return Ok(None),
-            }
-        }
-        Subtree::encode(entries, root).map(Some).ok_or_else(|| StoreError::Unpublishable {
-            position: positions.start,
-            cause: format!("they do not hash to {root}, or exceed 4 KiB each"),
-        })
-    }
-
-    /// Reads a whole subtree from the history, or else from any store.
-    pub(crate) fn load_subtree(&self, index: u64, root: Hash) -> Result<Subtree> {
-        match self.read_local_subtree(index, root)? {
-            Some(subtree) => Ok(subtree),
-            None => self.read_any_store(NodeId::from_subtree(index), |bucket| {
-                Ok(download_subtree(bucket, index, root)?.0)
-            }),
-        }
-    }
-}
-
-pub(crate) fn download_subtree(
-    bucket: &Bucket,
-    index: u64,
-    root: Hash,
-) -> Result<(Subtree, object_store::ObjectMeta)> {
-    let name = names::format_subtree(index, root);
-    let (bytes, metadata) = bucket.read_object(&name, MAX_SUBTREE_BYTES)?;
-    Ok((Subtree::verify(bytes, root).ok_or_else(|| bucket.report_alteration(&name))?, metadata))
 }

@@ -4,9 +4,9 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 
 use bytes::Bytes;
-use handoff_storage::{ReadError, SUBTREE_LENGTH, list_siblings};
+use handoff_storage::{MAX_ENTRY_PAGE_BYTES, ReadError, SUBTREE_LENGTH, list_siblings};
 use handoff_types::merkle::Frontier;
-use handoff_types::{Hash, LogEntry, Position};
+use handoff_types::{Hash, LogEntry, Position, get_encoded_size};
 
 use crate::bucket::Bucket;
 use crate::catalog::{NodeId, get_subtree_positions};
@@ -21,6 +21,12 @@ fn get_group_index(position: u64) -> usize {
     (position % SUBTREE_LENGTH) as usize / GROUP_LENGTH
 }
 
+/// Whether the size of `entries`, and not a gap, may have ended their page. The half of a group that a
+/// proof needs never does.
+fn may_fill_page(entries: &[LogEntry]) -> bool {
+    entries.iter().map(get_encoded_size).sum::<usize>() > MAX_ENTRY_PAGE_BYTES * 3 / 4
+}
+
 impl StoredLog {
     fn read_header(&self, index: u64, root: Hash) -> Result<SubtreeHeader> {
         let verify = |bytes: Bytes| SubtreeHeader::verify(bytes.clone(), root).map(|_| bytes);
@@ -29,19 +35,16 @@ impl StoredLog {
         self.read_cached(root, read).map(SubtreeHeader::from_verified)
     }
 
-    /// Returns the entries of `groups` in the subtree `index`.
+    /// Returns the entries of those of `groups` in the subtree `index` that fit a page, and at least the first.
     fn read_groups(&self, index: u64, groups: Range<usize>) -> Result<Vec<LogEntry>> {
         let node = NodeId::from_subtree(index);
         let (root, mut entries) = (self.read_root(node)?, Vec::new());
         let name = names::format_subtree(index, root);
         let read_with_header = |bucket: &Bucket, header: &SubtreeHeader| -> Result<_> {
-            let range = header.get_byte_range(groups.clone());
-            let bytes = bucket.read_range(&name, range.clone())?;
+            let groups = header.limit_groups(groups.clone(), MAX_ENTRY_PAGE_BYTES);
+            let bytes = bucket.read_range(&name, header.get_byte_range(groups.clone()))?;
             let mut entries = Vec::new();
-            for group in groups.clone() {
-                let Range { start, end } = header.get_byte_range(group..group + 1);
-                let (bytes, root) =
-                    (&bytes[start - range.start..end - range.start], header.get_group_root(group));
+            for (bytes, root) in header.split_groups(groups, &bytes) {
                 entries.extend(
                     verify_group(bytes, root).ok_or_else(|| bucket.report_alteration(&name))?,
                 );
@@ -50,10 +53,11 @@ impl StoredLog {
             Ok(entries)
         };
         let header = self.read_header(index, root)?;
+        let page_groups = header.limit_groups(groups.clone(), MAX_ENTRY_PAGE_BYTES);
         let cached =
-            groups.clone().map_while(|group| self.cache.get(&header.get_group_root(group)));
+            page_groups.clone().map_while(|group| self.cache.get(&header.get_group_root(group)));
         entries.extend(cached.filter_map(|bytes| decode_group(&bytes, |_| {})).flatten());
-        if entries.len() == groups.len() * GROUP_LENGTH {
+        if entries.len() == page_groups.len() * GROUP_LENGTH {
             return Ok(entries);
         }
         self.read_any_store(node, |bucket| match read_with_header(bucket, &header) {
@@ -68,11 +72,11 @@ impl StoredLog {
         })
     }
 
-    /// Returns the entries at the nonempty `positions` of one subtree.
+    /// Returns the entries at the nonempty `positions` of one subtree, or as many of the first as fit a page.
     pub(crate) fn read_positions(&self, positions: Range<u64>) -> Result<Vec<LogEntry>> {
         let count = (positions.end - positions.start) as usize;
-        match self.history.read_entries(Position(positions.start), count) {
-            Ok(entries) if entries.len() == count => return Ok(entries),
+        match self.history.read_entry_page(Position(positions.start), count) {
+            Ok(entries) if entries.len() == count || may_fill_page(&entries) => return Ok(entries),
             Err(error @ ReadError::Storage(_)) => return Err(error.into()),
             _ => {}
         }

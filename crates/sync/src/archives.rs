@@ -17,6 +17,8 @@ use crate::requests::Context;
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 /// Entries are verified in aligned batches of this length.
 const BATCH_LENGTH: u64 = 1024;
+/// An entry counts as one for each this many bytes. No transfer has more.
+const SMALL_ENTRY_BYTES: u64 = 512;
 /// One query reads at most this many entries, about 28 MB, for each second of the query interval.
 /// That exceeds the rate of backfill, so that pruning overtakes it.
 const MAX_VERIFIED_ENTRIES_PER_SECOND: u64 = 128 * BATCH_LENGTH;
@@ -65,11 +67,11 @@ impl DurableRanges {
         }
         self.verification_expiries.retain(|_, expires_at| now < *expires_at);
         let durable = find_covered_prefix(query.positions.start..u64::MAX, &self.ranges);
-        let mut remaining_count =
-            MAX_VERIFIED_ENTRIES_PER_SECOND * context.get_query_interval().as_secs();
+        let max_count = MAX_VERIFIED_ENTRIES_PER_SECOND * context.get_query_interval().as_secs();
+        let mut remaining_count = max_count;
         let mut read_entry_count = 0;
         let mut verify_prefix = |Range { start, end }: Range<u64>| -> Result<u64, StorageError> {
-            let end = end.min(durable.end).clamp(start, start.saturating_add(remaining_count));
+            let mut end = end.min(durable.end).clamp(start, start.saturating_add(remaining_count));
             remaining_count -= end - start;
             for index in (start / BATCH_LENGTH..end.div_ceil(BATCH_LENGTH)).filter(|_| start < end)
             {
@@ -77,7 +79,14 @@ impl DurableRanges {
                     self.history
                         .verify_entries(index * BATCH_LENGTH..(index + 1) * BATCH_LENGTH)?;
                     entry.insert(now + VERIFICATION_LIFETIME);
-                    read_entry_count += BATCH_LENGTH;
+                    let mean_bytes = self.history.get_mean_entry_bytes(index * BATCH_LENGTH);
+                    read_entry_count +=
+                        BATCH_LENGTH * mean_bytes.div_ceil(SMALL_ENTRY_BYTES).max(1);
+                    // Large entries use up the budget sooner. The next query continues behind them.
+                    if mean_bytes > SMALL_ENTRY_BYTES && read_entry_count >= max_count {
+                        (end, remaining_count) = (end.min((index + 1) * BATCH_LENGTH), 0);
+                        break;
+                    }
                 }
             }
             Ok(end)

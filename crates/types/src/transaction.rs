@@ -265,6 +265,11 @@ impl Transaction {
         get_encoded_size(self) + self.compute_excess_work()
     }
 
+    /// Returns the length of an application transaction's data, and otherwise 0.
+    pub fn count_application_bytes(&self) -> usize {
+        if let Action::Application { data, .. } = &self.body.action { data.len() } else { 0 }
+    }
+
     /// Returns the part of the weight that exceeds the encoded size.
     pub(crate) fn compute_excess_work(&self) -> usize {
         match self.body.action {
@@ -519,6 +524,16 @@ pub struct LogEntry {
 }
 
 impl LogEntry {
+    /// Returns the bytes of an application's data and result. The rest of an entry is small.
+    pub fn count_application_bytes(&self) -> usize {
+        let result_bytes = if let Outcome::Application(result) = &self.outcome {
+            result.get_data().len()
+        } else {
+            0
+        };
+        self.transaction.count_application_bytes() + result_bytes
+    }
+
     /// Yields the sender, and the recipient of a transfer to another account.
     pub fn iter_accounts(&self) -> impl Iterator<Item = &AccountId> {
         let TransactionBody { sender, action, .. } = &self.transaction.body;

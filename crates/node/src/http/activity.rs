@@ -67,7 +67,8 @@ impl Api {
                 let start = next.max(size.saturating_sub(MAX_READ_ENTRIES));
                 let result = self.run_blocking(move |api| {
                     let history = &api.node.storage.history;
-                    let entries = history.read_entries(Position(start), (size - start) as usize)?;
+                    let entries =
+                        history.read_entry_page(Position(start), (size - start) as usize)?;
                     let accounts = entries.iter().flat_map(LogEntry::iter_accounts).copied();
                     let positions = start..start + entries.len() as u64;
                     Ok(Activity { positions, accounts: accounts.collect() })

@@ -48,7 +48,7 @@ impl LogReader<'_> {
     /// Returns from 1 to `limit` consecutive entries. The history has reached `from`.
     pub fn read_entries(&self, from: Position, limit: usize) -> LogResult<Vec<LogEntry>> {
         let Some(stored) = self.stored else {
-            let entries = self.node.storage.history.read_entries(from, limit)?;
+            let entries = self.node.storage.history.read_entry_page(from, limit)?;
             return if entries.is_empty() {
                 Err(ReadError::Gap { position: from }.into())
             } else {

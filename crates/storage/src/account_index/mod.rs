@@ -22,12 +22,14 @@ use parking_lot::RwLock;
 pub(crate) use self::recent::RecentRecords;
 use self::run::{Record, Run, get_run_path};
 use crate::volume::Volume;
-use crate::{History, ReadError, Storage, StorageError};
+use crate::{History, MAX_ENTRY_PAGE_BYTES, ReadError, Storage, StorageError};
 
 /// The positions of a new run. The tail takes at most 32 bytes for each.
 pub const DEFAULT_RUN_LENGTH: u64 = 1 << 16;
 /// The most entries that one query scans, which takes about 20 ms.
 const MAX_SCANNED_ENTRIES: u64 = 1 << 16;
+/// This many bytes of an application's data count as one more scanned entry.
+const SCANNED_BYTES_PER_ENTRY: u64 = 1024;
 /// The most entries that are read under one acquisition of the history's lock.
 const READ_BATCH_LENGTH: u64 = 1024;
 
@@ -107,7 +109,8 @@ impl AccountIndex {
 
     /// Returns up to `limit` entries of `account` among `positions`, oldest first.
     ///
-    /// The page ends early before a gap, or after a long scan. It fails instead if it would then be
+    /// The page ends early before a gap, at [`MAX_ENTRY_PAGE_BYTES`] or after a long scan.
+    /// It fails instead if it would then be
     /// empty, so an empty page covers all of `positions`.
     pub fn read_page(
         &self,
@@ -145,7 +148,7 @@ impl AccountIndex {
         end: u64,
         limit: usize,
     ) -> Result<(), ReadError> {
-        let (key, mut scanned_count) = (compute_key(account), 0);
+        let (key, mut scanned_count, mut page_bytes) = (compute_key(account), 0, 0);
         while page.next_position.0 < end && page.entries.len() < limit {
             let (from, remaining_count) = (page.next_position.0, limit - page.entries.len());
             let (entries, covered_end) = match self.find_positions(key, from, remaining_count)? {
@@ -165,7 +168,9 @@ impl AccountIndex {
                 None => {
                     let entries = self.read_batch(from..end)?;
                     let count = entries.len() as u64;
-                    scanned_count += count;
+                    let byte_count: usize =
+                        entries.iter().map(LogEntry::count_application_bytes).sum();
+                    scanned_count += count + byte_count as u64 / SCANNED_BYTES_PER_ENTRY;
                     (entries, from + count)
                 }
             };
@@ -174,8 +179,9 @@ impl AccountIndex {
                 .filter(|entry| entry.iter_accounts().any(|other| other == account))
             {
                 page.next_position = entry.position.next();
+                page_bytes += entry.count_application_bytes();
                 page.entries.push(entry);
-                if page.entries.len() == limit {
+                if page.entries.len() == limit || page_bytes >= MAX_ENTRY_PAGE_BYTES {
                     return Ok(());
                 }
             }
@@ -188,7 +194,7 @@ impl AccountIndex {
     fn read_batch(&self, positions: Range<u64>) -> Result<Vec<LogEntry>, ReadError> {
         let count = (positions.end - positions.start).min(READ_BATCH_LENGTH);
         let position = Position(positions.start);
-        let entries = self.history.read_entries(position, count as usize)?;
+        let entries = self.history.read_entry_page(position, count as usize)?;
         if entries.is_empty() { Err(ReadError::Gap { position }) } else { Ok(entries) }
     }
 

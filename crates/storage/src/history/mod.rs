@@ -53,6 +53,8 @@ use reader::{Damage, Reader, State};
 use segment::{GroupError, Record};
 use writer::Writer;
 
+/// A page of entries for a client ends at about this size. No page of transfers reaches it.
+pub const MAX_ENTRY_PAGE_BYTES: usize = 4 << 20;
 const SCATTERED_BATCH_LENGTH: usize = 64;
 
 /// Positions that the history lacks, and a log that covers them.
@@ -295,17 +297,22 @@ impl History {
         })
     }
 
-    /// Returns the entries at the increasing `positions`. It stops before an absent one, and fails
-    /// if that is the first.
+    /// Returns the entries at the increasing `positions`. It stops after [`MAX_ENTRY_PAGE_BYTES`]
+    /// or before an absent one, and fails if that is the first.
     pub(crate) fn get_entries(&self, positions: &[u64]) -> Result<Vec<LogEntry>, ReadError> {
-        let mut entries = Vec::with_capacity(positions.len());
+        let (mut entries, mut byte_count) = (Vec::with_capacity(positions.len()), 0);
         // The writer gets the lock between two batches.
-        while entries.len() < positions.len() {
+        while entries.len() < positions.len() && byte_count < MAX_ENTRY_PAGE_BYTES {
             let batch = &positions[entries.len()..];
             let batch = &batch[..batch.len().min(SCATTERED_BATCH_LENGTH)];
             match self.run_query(|reader| reader.read_scattered(batch)) {
                 Err(ReadError::Gap { .. }) if !entries.is_empty() => break,
-                result => entries.extend(result?),
+                result => {
+                    let batch = result?;
+                    byte_count +=
+                        batch.iter().map(LogEntry::count_application_bytes).sum::<usize>();
+                    entries.extend(batch);
+                }
             }
         }
         Ok(entries)
@@ -329,9 +336,36 @@ impl History {
     /// Returns up to `limit` consecutive entries. It stops before a gap, and fails if `from` is in
     /// one or is pruned. The result is empty at and past the end of the log.
     pub fn read_entries(&self, from: Position, limit: usize) -> Result<Vec<LogEntry>, ReadError> {
+        self.read_limited_entries(from, limit, usize::MAX)
+    }
+
+    /// Is like [`History::read_entries`], and also stops at [`MAX_ENTRY_PAGE_BYTES`].
+    pub fn read_entry_page(
+        &self,
+        from: Position,
+        limit: usize,
+    ) -> Result<Vec<LogEntry>, ReadError> {
+        self.read_limited_entries(from, limit, MAX_ENTRY_PAGE_BYTES)
+    }
+
+    fn read_limited_entries(
+        &self,
+        from: Position,
+        limit: usize,
+        max_bytes: usize,
+    ) -> Result<Vec<LogEntry>, ReadError> {
         self.run_query(|reader| {
             let end = from.0.saturating_add(limit as u64).min(reader.get_state().get_served_size());
-            reader.read_entries(from.0..end, usize::MAX)
+            reader.read_entries(from.0..end, max_bytes)
+        })
+    }
+
+    /// Returns the mean size of an entry in the segment with `position`, or 0 if there is none.
+    pub fn get_mean_entry_bytes(&self, position: u64) -> u64 {
+        let state = self.0.state.read();
+        state.find_segment(position).map_or(0, |segment| {
+            let Range { start, end } = segment.summary.positions;
+            u64::from(segment.summary.file_length) / (end - start).max(1)
         })
     }
 

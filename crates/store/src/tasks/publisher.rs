@@ -11,7 +11,7 @@ use handoff_storage::SUBTREE_LENGTH;
 use handoff_types::{Hash, Randomness};
 
 use super::IDLE_INTERVAL;
-use crate::catalog::NodeId;
+use crate::catalog::{IndexBuilder, NodeId};
 use crate::error::Result;
 use crate::stores::Store;
 use crate::threads::map_concurrently;
@@ -102,15 +102,21 @@ impl<'a> Publisher<'a> {
     fn publish_subtree(&self, index: u64) -> Result<Hash> {
         let (node, bucket) = (NodeId::from_subtree(index), &self.store.bucket);
         let root = self.log.read_root(node)?;
-        let subtree =
-            self.log.read_local_subtree(index, root)?.ok_or_else(|| StoreError::Unpublishable {
+        let mut builder = IndexBuilder::default();
+        let add_entries = |entries: &[_]| builder.add_entries(&self.log.settings.chain_id, entries);
+        let subtree = self.log.scan_local_subtree(index, root, add_entries)?.ok_or_else(|| {
+            StoreError::Unpublishable {
                 position: index * SUBTREE_LENGTH,
                 cause: "some of them are damaged or pruned".into(),
-            })?;
-        let (record, parts) = self.log.build_indexes(&subtree.entries);
-        drop(subtree.entries);
+            }
+        })?;
+        let (record, parts) = builder.finish();
         if !bucket.config.read_only {
-            bucket.publish_object(&names::format_subtree(index, root), subtree.bytes)?;
+            if !bucket
+                .has_object(&names::format_subtree(index, root), subtree.get_object_bytes())?
+            {
+                self.log.write_subtree(bucket, subtree)?;
+            }
             for part in parts {
                 bucket.publish_object(&names::format_index_part(part.hash), part.bytes)?;
             }

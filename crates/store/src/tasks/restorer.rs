@@ -7,11 +7,13 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use handoff_storage::{LogPage, PageError, SUBTREE_LENGTH};
+use handoff_types::LogEntry;
+use handoff_types::merkle::Frontier;
 
 use super::{MIN_RETRY_DELAY, compute_retry_delay};
 use crate::catalog::{NodeId, find_covering_subtrees, get_subtree_positions};
 use crate::error::Result;
-use crate::subtree::{MAX_SUBTREE_BYTES, decode_entries};
+use crate::subtree::{MAX_WHOLE_BYTES, decode_entries};
 use crate::threads::map_concurrently;
 use crate::{StopSignal, StoreError, StoredLog, names};
 
@@ -29,18 +31,35 @@ impl StoredLog {
             frontiers.ok_or(StoreError::Untrusted { position: start })?;
         let name = names::format_subtree(index, root);
         self.read_any_store(node, |bucket| {
-            let entries = decode_entries(&bucket.read_object(&name, MAX_SUBTREE_BYTES)?.0, root);
-            let entries = entries.ok_or_else(|| bucket.report_alteration(&name))?;
-            let page = LogPage { frontier: frontier.clone(), entries, right_siblings: Vec::new() };
-            match self.history.insert_page(
-                &self.settings.chain_id,
-                &page,
-                end,
-                end_frontier.compute_root(),
-            ) {
-                Ok(()) => Ok(()),
-                Err(PageError::Invalid { .. }) => Err(bucket.report_alteration(&name)),
-                Err(PageError::Storage(error)) => Err(error.into()),
+            let insert_entries = |frontier: &Frontier, entries, end_frontier: &Frontier| {
+                let page =
+                    LogPage { frontier: frontier.clone(), entries, right_siblings: Vec::new() };
+                let (size, root) = (end_frontier.get_size(), end_frontier.compute_root());
+                self.history.insert_page(&self.settings.chain_id, &page, size, root).map_err(
+                    |error| match error {
+                        PageError::Invalid { .. } => bucket.report_alteration(&name),
+                        PageError::Storage(error) => error.into(),
+                    },
+                )
+            };
+            match bucket.read_small_object(&name, MAX_WHOLE_BYTES)? {
+                (Some(bytes), _) => {
+                    let entries = decode_entries(&bytes, root)
+                        .ok_or_else(|| bucket.report_alteration(&name))?;
+                    insert_entries(&frontier, entries, &end_frontier)
+                }
+                // Each batch is verified against the subtree's root, so the frontier after it is trusted.
+                (None, metadata) => {
+                    let (header, mut frontier) =
+                        (bucket.read_large_header(&name, root, &metadata)?, frontier.clone());
+                    bucket.visit_batches(&name, &header, |entries, _| {
+                        let previous = frontier.clone();
+                        LogEntry::compute_leaf_hashes(&entries)
+                            .into_iter()
+                            .for_each(|leaf| frontier.append_leaf(leaf));
+                        insert_entries(&previous, entries, &frontier)
+                    })
+                }
             }
         })
     }

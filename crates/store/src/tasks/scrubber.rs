@@ -10,6 +10,7 @@ use handoff_types::Randomness;
 
 use super::verifier::VerifiedSubtree;
 use super::{IDLE_INTERVAL, compute_retry_delay};
+use crate::catalog::IndexBuilder;
 use crate::catalog::NodeId;
 use crate::error::Result;
 use crate::stores::{Store, Task};
@@ -59,10 +60,12 @@ impl<'a> Scrubber<'a> {
     fn repair_objects(&self, index: u64) -> Result<bool> {
         let (node, bucket) = (NodeId::from_subtree(index), &self.store.bucket);
         let Some(root) = self.log.find_root(node)? else { return Ok(false) };
-        let VerifiedSubtree { subtree, mut is_repaired, .. } =
-            self.log.verify_subtree(self.store, index, root)?;
-        let (record, parts) = self.log.build_indexes(&subtree.entries);
-        drop(subtree);
+        let add_entries = |builder: &mut IndexBuilder, entries: &[_]| {
+            builder.add_entries(&self.log.settings.chain_id, entries)
+        };
+        let VerifiedSubtree { output: builder, mut is_repaired, .. } =
+            self.log.verify_subtree(self.store, index, root, add_entries)?;
+        let (record, parts) = builder.finish();
         for part in parts {
             if bucket.repair_object(&names::format_index_part(part.hash), part.bytes)? {
                 self.store.state.lock().record_repair(index);

@@ -2,14 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use handoff_types::Hash;
+use handoff_types::{Hash, LogEntry};
 
 use super::IDLE_INTERVAL;
 use crate::catalog::NodeId;
 use crate::error::Result;
-use crate::log::download_subtree;
 use crate::stores::{Identity, Store, Verification};
-use crate::subtree::Subtree;
 use crate::threads::map_concurrently;
 use crate::{StoredLog, names};
 
@@ -20,8 +18,9 @@ const MAX_VERIFICATION_AGE: Duration = Duration::from_secs(3600);
 const CONCURRENT_SUBTREE_COUNT: usize = 2;
 
 /// A subtree that a store has just served whole and intact.
-pub struct VerifiedSubtree {
-    pub subtree: Subtree,
+pub struct VerifiedSubtree<T> {
+    /// The fold of its entries.
+    pub output: T,
     pub verification: Verification,
     pub is_repaired: bool,
 }
@@ -29,35 +28,42 @@ pub struct VerifiedSubtree {
 impl StoredLog {
     /// Downloads a subtree from `store`. If it is damaged there, this first writes it again from the
     /// history or another store, and returns the damage as the error if neither has it.
-    pub(super) fn verify_subtree(
+    pub(super) fn verify_subtree<T: Default>(
         &self,
         store: &Store,
         index: u64,
         root: Hash,
-    ) -> Result<VerifiedSubtree> {
+        fold: impl Fn(&mut T, &[LogEntry]),
+    ) -> Result<VerifiedSubtree<T>> {
         let (bucket, name) = (&store.bucket, names::format_subtree(index, root));
-        let (mut result, mut is_repaired) = (download_subtree(bucket, index, root), false);
+        let download = || -> Result<_> {
+            let mut output = T::default();
+            let (_, metadata) =
+                bucket.scan_subtree(index, root, |entries| fold(&mut output, entries))?;
+            Ok((output, metadata))
+        };
+        let (mut result, mut is_repaired) = (download(), false);
         if let Some(error) =
             result.as_ref().err().filter(|error| error.is_damage() && !bucket.config.read_only)
         {
             let mut others = self.stores.stores.iter().filter(|other| !std::ptr::eq(*other, store));
-            let download_copy =
-                |other: &Store| Some(download_subtree(&other.bucket, index, root).ok()?.0);
-            if let Some(copy) =
-                self.read_local_subtree(index, root)?.or_else(|| others.find_map(download_copy))
-            {
-                bucket.write_object(&name, copy.bytes)?;
+            let find_copy = || {
+                others
+                    .find_map(|other| Some(other.bucket.scan_subtree(index, root, |_| {}).ok()?.0))
+            };
+            if let Some(copy) = self.scan_local_subtree(index, root, |_| {})?.or_else(find_copy) {
+                self.write_subtree(bucket, copy)?;
                 if store.state.lock().record_repair(index) {
                     tracing::warn!(%error, "wrote an object again");
                 }
-                (result, is_repaired) = (download_subtree(bucket, index, root), true);
+                (result, is_repaired) = (download(), true);
             }
         }
-        let (subtree, metadata) = result?;
+        let (output, metadata) = result?;
         bucket.sync_object(&name)?;
         let now = Instant::now();
         let verification = Verification { name, metadata, read_at: now, confirmed_at: now };
-        Ok(VerifiedSubtree { subtree, verification, is_repaired })
+        Ok(VerifiedSubtree { output, verification, is_repaired })
     }
 }
 
@@ -108,8 +114,10 @@ impl<'a> Verifier<'a> {
     }
 
     fn verify_demanded_subtree(&self, &(index, root): &(u64, Hash)) -> Result<()> {
-        let result =
-            self.log.verify_subtree(self.store, index, root).map(|verified| verified.verification);
+        let result = self
+            .log
+            .verify_subtree(self.store, index, root, |(), _| {})
+            .map(|verified| verified.verification);
         let mut state = self.store.state.lock();
         match result {
             // Another read has found damage during the download.

@@ -4,6 +4,7 @@ mod copies;
 mod damage;
 mod fixtures;
 mod inventory;
+mod large_entries;
 mod power_loss;
 mod publication;
 mod queries;

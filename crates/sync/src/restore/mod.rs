@@ -23,6 +23,8 @@ use sources::Sources;
 pub const MIN_RESTORED_LENGTH: u64 = SUBTREE_LENGTH;
 /// Each takes about 14 MB of memory until it is stored.
 const MAX_PART_COUNT: usize = 8;
+/// Backfill takes a part of larger entries, since it stores each page at once.
+const MAX_PART_BYTES: usize = 32 << 20;
 /// A thread verifies about a million entries a second.
 const VERIFIER_THREAD_COUNT: usize = 3;
 const WRITER_THREAD_COUNT: usize = 2;
@@ -42,6 +44,7 @@ struct PageRequest {
 struct Part {
     end: u64,
     missing_count: u64,
+    received_bytes: usize,
     pages: Vec<VerifiedPage>,
 }
 
@@ -63,7 +66,7 @@ pub struct Restore {
     verifiers: WorkerPool<(SentRequest, Range<u64>, Option<VerifiedPage>)>,
     writers: WorkerPool<(u64, Result<bool, StorageError>)>,
     last_progress_at: Duration,
-    /// The end of a part that the history did not accept.
+    /// The end of a part that is too large, or that the history did not accept.
     refused_end: Option<u64>,
 }
 
@@ -148,6 +151,10 @@ impl Restore {
             let (&start, part) =
                 self.parts.range_mut(..=positions.start).next_back().expect("each page has a part");
             part.missing_count -= positions.end - positions.start;
+            part.received_bytes += sent.response_bytes;
+            if part.received_bytes > MAX_PART_BYTES {
+                self.refused_end = self.refused_end.max(Some(part.end));
+            }
             part.pages.push(page);
             if part.missing_count == 0 {
                 let Part { end, mut pages, .. } = self.parts.remove(&start).expect("it was found");
@@ -183,7 +190,10 @@ impl Restore {
         let end = (start + 1).next_multiple_of(SUBTREE_LENGTH).min(self.gap.positions.end);
         let part_count = self.parts.len() + self.writers.count_pending();
         if self.unrequested.is_empty() && start < end && part_count < MAX_PART_COUNT {
-            self.parts.insert(start, Part { end, missing_count: end - start, pages: Vec::new() });
+            self.parts.insert(
+                start,
+                Part { end, missing_count: end - start, received_bytes: 0, pages: Vec::new() },
+            );
             self.queue_range(start..end);
             self.next_position = end;
         }

@@ -26,6 +26,14 @@ fn build_entry(position: u64) -> LogEntry {
 
 /// The servers have the whole log, and the client only its frontier.
 fn build_cluster(seed: u64, round_trip_ms: u64) -> Cluster {
+    build_cluster_with_log(seed, round_trip_ms, build_entry)
+}
+
+fn build_cluster_with_log(
+    seed: u64,
+    round_trip_ms: u64,
+    build_entry: fn(u64) -> LogEntry,
+) -> Cluster {
     let mut cluster =
         Cluster::with_chain(TestChain::new(4, build_parameters()), seed, round_trip_ms);
     let chain_id = cluster.chain.ledger.get_view().session.chain_id;
@@ -137,4 +145,20 @@ fn a_pruning_node_restores_nothing_below_its_retention() {
     cluster.run_until(60_000, |_| counts.borrow().iter().sum::<usize>() > 0);
     cluster.run_for(500);
     assert!(counts.borrow().iter().sum::<usize>() < LOG_SIZE as usize / 3);
+}
+
+#[test]
+fn a_gap_with_more_bytes_than_a_restore_holds_is_closed() {
+    let build_mixed_entry = |position| {
+        let mut entry = build_entry(position);
+        if (70_000..70_600).contains(&position) {
+            let data = vec![position as u8; limits::MAX_APPLICATION_BYTES].into();
+            entry.transaction.body.action = Action::Application { work: 0, data };
+        }
+        entry
+    };
+    let mut cluster = build_cluster_with_log(6, 20, build_mixed_entry);
+    cluster.run_until(10 * SEQUENTIAL_DURATION_MS, is_restored);
+    let entries = cluster.nodes[CLIENT].storage.history.read_entries(Position(0), usize::MAX);
+    assert!(entries.unwrap().into_iter().eq((0..LOG_SIZE).map(build_mixed_entry)));
 }
