@@ -39,3 +39,12 @@ Three estimates still assume transfers, and cost only time: whether a node that 
 ## The ledger's speed
 
 A transaction still has 192 bytes in memory and an entry 272, which a test asserts. `Outcome` is no longer `Copy`.
+
+`ledger_benchmark 100000 50000 10` ran alternately before and after each change, three times, on a host with a load of 150. The table has the CPU time of the whole run, in ms.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The staking module and the split of the trait | 1,707, 1,559, 1,468 | 1,427, 1,528, 1,532 |
+| Application transactions, after other changes to the ledger | 1,056, 950, 982 | 1,031, 894, 953 |
+
+Neither differs by more than the noise.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use handoff_types::{Hash, HashedTransaction, Payload, VerifiedTransaction};
+use handoff_types::{Action, Hash, HashedTransaction, Payload, VerifiedTransaction};
 
 use crate::fair_queue::Capacity;
 use crate::item::ItemId;
@@ -94,13 +94,15 @@ impl Mempool {
                 _ => self.proposed.contains(&id),
             };
             // With a fee, filling a payload checks each transaction against the state. A second check
-            // would cost as much again, and a validator has just made one.
+            // would cost as much again, and a validator has just made one. Any other action may be of a
+            // later version, which no block of this epoch may contain.
             let is_checked_later = matches!(
                 lane_id,
                 (Route { purpose: Purpose::Propose, is_staked: true, .. }, Class::Transfer)
-            ) && item
-                .get_transaction()
-                .is_some_and(|transfer| conditions.state.get_cost(transfer).is_some());
+            ) && item.get_transaction().is_some_and(|transfer| {
+                matches!(transfer.body.action, Action::Transfer { .. })
+                    && conditions.state.get_cost(transfer).is_some()
+            });
             !is_redundant && (is_checked_later || item.check_validity(conditions.state).is_ok())
         })
     }
