@@ -43,7 +43,13 @@ ERROR_CODES = {
     "commit_timeout": (503, True),
 }
 # Fields of an epoch that are null until their event and constant afterwards.
-EPOCH_EVENT_FIELDS = ("freeze_position", "freeze_timestamp_ms", "transcript_timestamp_ms", "end_timestamp_ms")
+EPOCH_EVENT_FIELDS = (
+    "freeze_position",
+    "freeze_timestamp_ms",
+    "next_protocol_version",
+    "transcript_timestamp_ms",
+    "end_timestamp_ms",
+)
 
 
 @dataclass
@@ -264,8 +270,12 @@ class ResponseChecker:
     def check_epoch_fields(self, epoch: Json) -> None:
         if not self.require("P3", epoch["epoch"] < len(self.run.epochs), "the epoch is not in the final chain"):
             return
+        # Release 0.5.0 and earlier ones name no version.
+        epoch = {"protocol_version": 4, "next_protocol_version": None} | epoch
+        # A selected version can be withdrawn until the transcript commits.
+        changing_names = {"phase", "next_protocol_version"} if epoch["phase"] == "frozen" else {"phase"}
         for name, value in self.run.epochs[epoch["epoch"]].items():
-            if name != "phase" and not (name in EPOCH_EVENT_FIELDS and epoch[name] is None):
+            if name not in changing_names and not (name in EPOCH_EVENT_FIELDS and epoch[name] is None):
                 self.require_equal("P1", name, value, epoch[name])
         if epoch["phase"] != "ended":
             state = epoch["epoch"], PHASES.index(epoch["phase"])
