@@ -9,12 +9,17 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 
 Each entry has the problem, the options with their numbers, and the reason for the choice.
 
+- [The creator of an account pays for it](decisions/account-fee.md)
 - [Account history and balance proofs](decisions/account-history.md)
 - [Reproductions whose set-up the fixes changed](decisions/adapted-reproductions.md)
 - [Warnings for an unreachable address and for scarce resources](decisions/address-and-resource-warnings.md)
 - [Aggregation: staggered aggregators, a tree, or everyone verifies every dealing](decisions/aggregation.md)
 - [Splitting the ledger into epoch, chain and application](decisions/application-boundary.md)
+- [Staking is a module, and the chain takes only proven validators](decisions/application-modules.md)
+- [An application transaction declares its work, and large ones have their own class](decisions/application-transactions.md)
 - [Two upstreams for nodes outside the set](decisions/backup-upstream.md)
+- [The state stays in memory, with balances apart from their accounts](decisions/balance-table.md)
+- [Batches through the leader](decisions/batches-through-the-leader.md)
 - [The benchmark harness](decisions/benchmark-harness.md)
 - [Raising the capacity across regions](decisions/block-stream.md)
 - [Transaction signatures cover the genesis hash, and say so in one bit](decisions/bound-signatures.md)
@@ -35,6 +40,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [A cost model for the simulator](decisions/cost-model.md)
 - [A cursor names its generation, and one without is generation 0](decisions/cursor-generations.md)
 - [Diagnosing a stopped chain](decisions/diagnosis.md)
+- [A catch-up sends fingerprints of its pages, and a joiner loads no genesis](decisions/differences-in-a-catch-up.md)
 - [Getting a payload to 150 validators](decisions/dissemination.md)
 - [Review of the DKG proof](decisions/dkg-proof-review.md)
 - [Proving the DKG](decisions/dkg-proof.md)
@@ -55,6 +61,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [One byte budget for the HTTP API](decisions/http-memory.md)
 - [HTTP reads](decisions/http-reads.md)
 - [Submissions ahead of reads](decisions/http-scheduling.md)
+- [Snapshots are increments by item, merged at the start](decisions/incremental-snapshots.md)
 - [Running another application on a node](decisions/key-value-application.md)
 - [Leader faults in the harness, and load from several machines](decisions/leader-faults-and-drivers.md)
 - [Leader placement: scores from committed round trips](decisions/leader-placement.md)
@@ -94,7 +101,9 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Sealed exports](decisions/sealed-exports.md)
 - [Bounds in the simulator](decisions/simulator-bounds.md)
 - [The simulator](decisions/simulator.md)
+- [Clients avoid a node that sends late](decisions/slow-origins.md)
 - [Limits on new and inactive stake](decisions/stake-limits.md)
+- [A standby node takes over through the signer's lease](decisions/standby-nodes.md)
 - [Storage: own files, and the vote's sync](decisions/storage.md)
 - [Mailboxes, the signer and the vote counter](decisions/structure.md)
 - [Every node keeps the roots of the log's subtrees](decisions/subtree-roots.md)
@@ -104,8 +113,11 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [The unmerged speed work](decisions/unmerged-speed-work.md)
 - [`handoff upgrade check`, and data directory version 6](decisions/upgrade-check.md)
 - [Carrying 0.3.0 chains over](decisions/upgrade.md)
+- [Handing off a protocol version](decisions/version-activation.md)
+- [Connections negotiate a range, and an unknown tag earns no penalty](decisions/version-negotiation.md)
 - [Validators audit each other's votes](decisions/vote-audits.md)
 - [Votes name their history, and a recovery with a loss begins a generation](decisions/vote-domain-and-generations.md)
+- [Binary batches, admitted as a whole](decisions/whole-batches.md)
 - [A validator resumes only with a witness or a confirmation](decisions/witnesses.md)
 
 ## Measurements
@@ -121,11 +133,13 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [Other measurements of the fixes' cost](measurements/cost-of-the-fixes.md)
 - [Figures of releases 0.3.0 and 0.4.0](measurements/earlier-figures.md)
 - [Gas of the Solidity light client](measurements/evm-gas.md)
+- [From the journal to the disk: each stage against its floor](measurements/execution-pipeline.md)
 - [Fault scenarios at 150 processes](measurements/fault-scenarios.md)
 - [Figures of releases 0.4.0 and 0.5.0](measurements/figures-of-0-5.md)
 - [A handoff on shared cores](measurements/handoff-on-shared-cores.md)
 - [Ten reproductions that were inconclusive on 0.5.0](measurements/inconclusive-reproductions.md)
 - [Ten million accounts and a real epoch's log](measurements/large-data.md)
+- [Starts with 200 million accounts, and handoffs with 20 million](measurements/large-states.md)
 - [Light clients beside two running histories](measurements/light-clients-beside-two-histories.md)
 - [The main job after generations and witnesses](measurements/main-job-with-generations.md)
 - [Commit gaps when many validators restart](measurements/mass-restarts.md)
@@ -135,6 +149,7 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [Latency through a handoff on one machine](measurements/one-machine-latency.md)
 - [Operator drills](measurements/operator-drills.md)
 - [Real TCP under loss at an MTU of 1,500](measurements/packet-loss.md)
+- [Peaks on separate machines](measurements/peaks-on-separate-machines.md)
 - [The promise checker at 150 validators](measurements/promise-check-of-0.5.0.md)
 - [An independent check of the promises](measurements/promise-check.md)
 - [Speed of the PVSS and of certificates](measurements/pvss-performance.md)
@@ -142,12 +157,15 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [The reference run after the rebuilt speed work](measurements/reference-runs-of-0-6.md)
 - [Validators that return together](measurements/returning-validators.md)
 - [A review of the changed tests, and the promise check before 0.6.0](measurements/review-of-the-changed-tests-of-0-6.md)
+- [A review of the commit path and of the changed tests](measurements/review-of-the-commit-path.md)
 - [1,000 validators, and shortages of one resource](measurements/scale.md)
 - [The violations that a second checker reported for 0.5.0](measurements/second-checker-on-0.5.0.md)
 - [The pipelined protocol on shared cores](measurements/shared-cores.md)
 - [What a remote signer adds to a commit](measurements/signer-latency.md)
 - [A simulated baseline with jitter and unequal hosts](measurements/simulated-jitter-and-unequal-hosts.md)
 - [Where a transfer's time goes](measurements/stage-timings.md)
+- [A test of the standby procedure on real processes](measurements/standby-operator-test.md)
+- [A trial of snapshots, catch-up and stores](measurements/state-trial.md)
 - [Object stores, `handoff pay` and verified pages under faults](measurements/stores-payments-and-pages-under-faults.md)
 - [The pipelined protocol on 150 machines](measurements/wan-pipelined.md)
 - [Running on a wide-area network](measurements/wan.md)

@@ -28,8 +28,8 @@ pub struct UnverifiedQueue {
     tuning: FlowTuning,
     /// Each item has the time of its arrival.
     queue: FairQueue<(Item<Transaction>, Duration)>,
-    /// The mean time for which the validators' items in the last job had waited.
-    delay: Duration,
+    /// How long each validator's last transfer had waited, since [`UnverifiedQueue::take_delay`].
+    delays: BTreeMap<PublicKey, Duration>,
     /// How many more of each unstaked peer's transactions may be at the verifier. Each valid one
     /// adds two, so invalid ones waste at most as much work as valid ones have used.
     allowances: BTreeMap<PublicKey, usize>,
@@ -40,7 +40,7 @@ impl UnverifiedQueue {
         Self {
             tuning,
             queue: FairQueue::new(tuning),
-            delay: Duration::ZERO,
+            delays: BTreeMap::new(),
             allowances: BTreeMap::new(),
         }
     }
@@ -49,9 +49,13 @@ impl UnverifiedQueue {
         self.queue.count_lanes() == 0
     }
 
-    /// Returns how long validators' items wait here, which is 0 unless the verifier is behind.
-    pub fn get_delay(&self) -> Duration {
-        if self.is_empty() { Duration::ZERO } else { self.delay }
+    /// Returns how long most validators' transfers have waited here since the last call, which is 0
+    /// unless the verifier is behind. The lanes take turns, so a flood delays only its own sender.
+    pub fn take_delay(&mut self) -> Duration {
+        let mut delays = Vec::from_iter(std::mem::take(&mut self.delays).into_values());
+        delays.sort_unstable();
+        let median = delays.get(delays.len().saturating_sub(1) / 2);
+        median.copied().filter(|_| !self.is_empty()).unwrap_or_default()
     }
 
     pub(crate) fn count_items(&self) -> usize {
@@ -98,6 +102,7 @@ impl UnverifiedQueue {
 
     pub fn retain_allowances(&mut self, is_connected: impl Fn(&PublicKey) -> bool) {
         self.allowances.retain(|peer, _| is_connected(peer));
+        self.delays.retain(|peer, _| is_connected(peer));
     }
 
     pub(crate) fn record_valid(&mut self, peer: &PublicKey, transaction_count: usize) {
@@ -112,7 +117,6 @@ impl UnverifiedQueue {
         mut needs_verification: impl FnMut(LaneId, &Item<&HashedTransaction>) -> bool,
     ) -> Vec<Batch<HashedTransaction>> {
         let (mut batches, mut free_count) = (Vec::new(), self.tuning.max_job_length);
-        let (mut total_delay, mut staked_count) = (Duration::ZERO, 0);
         let turn_length = free_count.div_ceil(self.queue.count_lanes().max(1));
         self.queue.serve_lanes(|lane_id @ (route, class), lane| {
             let mut unlimited = usize::MAX;
@@ -125,20 +129,23 @@ impl UnverifiedQueue {
             let (mut barriers, mut raw_transactions) = (Vec::new(), Vec::with_capacity(length));
             // The slots that large items take beyond one each.
             let mut extra_count = 0;
+            let mut last_arrived_at = None;
             while barriers.len() + raw_transactions.len() + extra_count < length
                 && let Some((item, arrived_at)) = lane.pop_if(|_| true)
             {
                 if class == Class::Large {
                     extra_count += item.count_job_slots() - 1;
                 }
-                if route.is_staked {
-                    (total_delay, staked_count) =
-                        (total_delay + now.saturating_sub(arrived_at), staked_count + 1);
-                }
+                last_arrived_at = Some(arrived_at);
                 match item {
                     Item::Barrier(barrier) => barriers.push(barrier),
                     Item::Transaction(transaction) => raw_transactions.push(transaction),
                 }
+            }
+            if let Some(arrived_at) =
+                last_arrived_at.filter(|_| route.is_staked && class == Class::Transfer)
+            {
+                self.delays.insert(route.peer, now.saturating_sub(arrived_at));
             }
             barriers.retain(|barrier| needs_verification(lane_id, &Item::Barrier(*barrier)));
             let mut transactions =
@@ -153,7 +160,6 @@ impl UnverifiedQueue {
             }
             free_count > 0
         });
-        self.delay = total_delay / staked_count.max(1);
         batches
     }
 }

@@ -318,8 +318,24 @@ fn only_a_backlog_of_validators_counts_as_a_delay_of_the_verification() {
             FUNDED,
         );
         mempool.take_verification_job(Conditions { now, ..FUNDED });
-        assert_eq!(mempool.unverified_queue.get_delay(), expected, "{count} transfers");
+        assert_eq!(mempool.unverified_queue.take_delay(), expected, "{count} transfers");
     }
+}
+
+#[test]
+fn the_backlog_of_one_validator_is_no_delay_of_the_verification() {
+    let (mut mempool, transfer) =
+        (create_mempool(0), sign_transfers(1, 0..1).remove(0).into_transaction());
+    let later = Conditions { now: Duration::from_secs(1), ..FUNDED };
+    for (peer, count, conditions) in [(1, 10_000, FUNDED), (2, 1, later), (3, 1, later)] {
+        mempool.receive_segment(
+            build_route(peer, true),
+            vec![transfer.clone(); count].into(),
+            conditions,
+        );
+    }
+    (0..3).for_each(|_| _ = mempool.take_verification_job(later));
+    assert_eq!(mempool.unverified_queue.take_delay(), Duration::ZERO);
 }
 
 #[test]

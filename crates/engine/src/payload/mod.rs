@@ -220,7 +220,7 @@ impl PayloadActor {
         self.is_reported_available = self.mempool.has_payload();
         let (queued_count, job_count) = (self.mempool.count_queued(), self.job_count);
         tracing::trace!(bytes = payload.get_size(), queued_count, job_count, "built a payload");
-        let verification_delay = self.mempool.unverified_queue.get_delay();
+        let verification_delay = self.mempool.unverified_queue.take_delay();
         BuiltPayload {
             payload,
             compressed,
