@@ -9,7 +9,7 @@ binary=target/release/handoff
 # shellcheck disable=SC2034
 {
   build_stages=(
-    build-tests build-release install lint-rust build-old:{0.5.0,6d5550b,0.4.0,0.3.0}
+    build-tests build-release install lint-rust build-old:{base,0.5.0,6d5550b,0.4.0,0.3.0}
     lint-crate:{benchmarks/consensus-comparison,benchmarks/dkg-comparison,benchmarks/state-comparison,benchmarks/wan-forwarder,fuzz}
     build-planted-bugs build-clients packages minio python-environment lint-python journal-index
   )
@@ -18,7 +18,7 @@ binary=target/release/handoff
   test_stages=(tests clients:relayer)
   network_stages=(
     clients:{deployment,unit,cluster} checker
-    upgrade:0.5.0:{active,frozen,key_committed,switch,lagging}
+    running-upgrade upgrade:0.5.0:{active,frozen,key_committed,switch,lagging}
     upgrade:0.4.0:{switch,lagging} upgrade:0.3.0:{key_committed,switch,lagging} upgrade:6d5550b:active
     openapi clients:lint simd s3
   )
@@ -36,6 +36,7 @@ list_prerequisites() {
     clients:*) echo build-release build-clients ;;
     openapi | scale) echo build-release ;;
     checker) echo build-release python-environment ;;
+    running-upgrade) echo build-release build-old:base ;;
     upgrade:*) echo build-release python-environment "build-old:$(cut -d : -f 2 <<<"$1")" ;;
   esac
 }
@@ -162,6 +163,11 @@ run_checker() {
 
 run_upgrade() {
   OLD_RELEASE=$1 scripts/test-upgrade.sh "$binary" 1 "$2"
+}
+
+run_running_upgrade() {
+  target/release/handoff-bench run scenarios/small/upgrade.toml --report target/running-upgrade.json --directory "$TMPDIR" \
+    --node-program target/release-base/source/target/debug/handoff --upgrade-program "$binary"
 }
 
 run_scale() {
