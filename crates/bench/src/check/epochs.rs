@@ -10,7 +10,7 @@ use handoff_types::{
 use rayon::prelude::*;
 
 use super::{Findings, Promise, require};
-use crate::history::{EpochAnswer, EpochRecord, History, ReceiptAnswer};
+use crate::history::{EpochAnswer, EpochRecord, History, Read, ReceiptAnswer};
 
 pub(super) fn check_epochs(genesis: &Genesis, history: &History, findings: &mut Findings) {
     let chain_id = genesis.spec.get_chain_id();
@@ -70,7 +70,7 @@ pub(super) fn check_epochs(genesis: &Genesis, history: &History, findings: &mut 
     }
 }
 
-/// A handoff raises the protocol version by at most one, and a node without it serves no such epoch.
+/// A handoff raises the protocol version by at most one, and a node without it stops serving.
 fn check_versions(history: &History, findings: &mut Findings) {
     for [previous, record] in history.epochs.array_windows() {
         let (epoch, version) = (record.answer.epoch, record.protocol_version);
@@ -83,15 +83,22 @@ fn check_versions(history: &History, findings: &mut Findings) {
         );
     }
     let last_version = history.epochs.last().map(|record| record.protocol_version);
-    let reads =
-        history.epoch_reads.iter().filter_map(|read| Some((read.node_index, read.answer?.epoch)));
-    for (node_index, epoch) in
-        reads.filter(|(index, _)| history.outdated_node_indices.contains(index))
-    {
+    let is_activated = |record: &&EpochRecord| Some(record.protocol_version) == last_version;
+    let Some(first_record) = history.epochs.iter().find(is_activated) else { return };
+    let first_epoch = first_record.answer.epoch;
+    // A barrier in the previous epoch's tail ends in the first epoch's initial state, which needs no
+    // block of that epoch. No barrier is in the tail once a later transaction is acknowledged.
+    let acknowledged = history.submissions.iter().filter(|submission| {
+        submission.acknowledgement.as_ref().is_some_and(|commit| commit.epoch >= first_epoch)
+    });
+    let tail_end_us = acknowledged.map(|submission| submission.finished_us).min();
+    let is_outdated = |read: &&Read<_>| history.outdated_node_indices.contains(&read.node_index);
+    for Read { node_index, sent_us, answer, .. } in history.epoch_reads.iter().filter(is_outdated) {
+        let Some(EpochAnswer { epoch, .. }) = *answer else { continue };
         require!(
             findings,
             P5,
-            find_epoch(&history.epochs, epoch).map(|record| record.protocol_version) < last_version,
+            epoch <= first_epoch && tail_end_us.is_none_or(|end_us| *sent_us <= end_us),
             "node {node_index} served epoch {epoch} without its protocol version"
         );
     }

@@ -249,8 +249,19 @@ fn skipped_version_violates_p3_and_an_outdated_node_that_serves_violates_p5() {
             fixture.history.epochs[2].protocol_version = ProtocolVersion(number)
         });
     }
-    assert_violation(P5, "served epoch 2 without", |fixture| {
-        fixture.history.epochs[2].protocol_version = ProtocolVersion(6);
+    let activate_version = |fixture: &mut Fixture, first_index: usize| {
+        let records = &mut fixture.history.epochs[first_index..];
+        records.iter_mut().for_each(|record| record.protocol_version = ProtocolVersion(6));
         fixture.history.outdated_node_indices = vec![0, 1];
+    };
+    assert_violation(P5, "served epoch 2 without", |fixture| activate_version(fixture, 1));
+    // The read of epoch 2 precedes that epoch's first acknowledgement, unless it is moved.
+    let mut fixture = Fixture::new();
+    activate_version(&mut fixture, 2);
+    assert!(fixture.check_history().is_empty());
+    assert_violation(P5, "served epoch 2 without", |fixture| {
+        activate_version(fixture, 2);
+        let read = &mut fixture.history.epoch_reads[2];
+        (read.sent_us, read.received_us) = (1 << 40, 1 << 41);
     });
 }
