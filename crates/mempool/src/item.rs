@@ -60,7 +60,7 @@ pub enum Class {
     StakeChange,
     /// Transfers and the small application transactions.
     Transfer,
-    /// The application transactions above [`MAX_SMALL_WEIGHT`]. One can exceed a lane's share of a block.
+    /// The application transactions above `MAX_SMALL_WEIGHT`. One can exceed a lane's share of a block.
     Large,
 }
 
