@@ -84,3 +84,16 @@ Neither setting is the default. The first maps each large block's buffers again,
   transfers, this would have put 0.5% of all transfers behind the slowest node. Each now counts when its commit arrives.
 - `scripts/benchmark-http.sh` divided the CPU time of the load and of its backlog by the transfers of the load's duration alone. So the earlier 26 to 30 µs for each transfer were about twice too high.
 - The final check reads the log in binary, 190 bytes for an entry instead of about 500.
+
+## On an idle machine
+
+Commit `58baac8` alternated with `470ec86` on 32 cores without AVX-512, each with its own harness. The later one has every change of the peak's path, and `docs/performance.md` has its figures. No run had a violation or an unacknowledged transfer.
+
+| `58baac8` | Three runs |
+| --- | --- |
+| `single`: transfers/s; µs on the HTTP threads of all four nodes | 57,464, 81,368, 81,344; 66, 73, 77 |
+| `batches`: transfers/s; µs of a node | 164,902, 164,651, 177,131; 13.8, 13.4, 12.1 |
+| `overload`: transfers/s; a refusal's p99; MiB | 143,848, 131,037, 150,625; 1,022, 1,011, 949; 336, 340, 343 |
+| `overload_retries`: transfers/s; requests for each | 151,358, 159,632, 155,988; 1.02, 1.01, 1.01 |
+
+**Single requests gained nothing.** Their median rate fell by 5%, and the HTTP threads took 86 to 95 µs. The new harness has more threads and sent later, so it may send fewer requests in each read. That is not traced.
