@@ -9,197 +9,197 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The node does not answer
-          runbook: docs/runbook.md#a-node-is-not-ready
+          runbook: docs/operators/runbook.md#a-node-is-not-ready
       - alert: HandoffNoCommits
         expr: handoff_commit_age_seconds > 15
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: The node has committed nothing for {{ $value | humanizeDuration }}
-          runbook: docs/runbook.md#the-chain-has-stopped
+          runbook: docs/operators/runbook.md#the-chain-has-stopped
       - alert: HandoffChainStopped
         expr: max without (instance) (handoff_chain_stopped_seconds) > 15
         labels: { severity: critical }
         annotations:
           summary: The chain has been stopped for {{ $value | humanizeDuration }}
-          runbook: docs/runbook.md#the-chain-has-stopped
+          runbook: docs/operators/runbook.md#the-chain-has-stopped
       - alert: HandoffConfirmationNeeded
         expr: handoff_needs_confirmation == 1
         labels: { severity: critical }
         annotations:
           summary: The stopped chain waits for `handoff confirm-intact` on this node
-          runbook: docs/runbook.md#after-a-power-loss
+          runbook: docs/operators/runbook.md#after-a-power-loss
       - alert: HandoffWitnessUnwritable
         expr: handoff_has_witness_error == 1 and handoff_is_validator == 1
         for: 10m
         labels: { severity: warning }
         annotations:
           summary: The validator has no witness, so a restart of a stopped chain needs its operator
-          runbook: docs/operations.md#witnesses
+          runbook: docs/operators/operations.md#witnesses
       - alert: HandoffMissingStake
         expr: max without (instance) (handoff_missing_stake_ratio) >= 1 / 6
         for: 1m
         labels: { severity: critical }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the stake is missing, and the chain stops at a third"
-          runbook: docs/runbook.md#missing-validators
+          runbook: docs/operators/runbook.md#missing-validators
       - alert: HandoffValidatorMissing
         expr: max without (instance, reason) (handoff_missing_validator_stake)
         for: 1m
         labels: { severity: warning }
         annotations:
           summary: Validator {{ $labels.account }} at {{ $labels.address }}, with stake {{ printf "%.0f" $value }}, is missing
-          runbook: docs/runbook.md#missing-validators
+          runbook: docs/operators/runbook.md#missing-validators
       - alert: HandoffDiskFilling
         expr: predict_linear(handoff_disk_available_bytes[6h], 7 * 86400) < 0
         for: 1h
         labels: { severity: warning }
         annotations:
           summary: The data directory's disk will be full within a week
-          runbook: docs/runbook.md#a-filling-disk
+          runbook: docs/operators/runbook.md#a-filling-disk
       - alert: HandoffDiskLow
         expr: handoff_disk_available_bytes / handoff_disk_total_bytes < 0.1
         for: 1m
         labels: { severity: critical }
         annotations:
           summary: Only {{ $value | humanizePercentage }} of the data directory's disk is free
-          runbook: docs/runbook.md#a-filling-disk
+          runbook: docs/operators/runbook.md#a-filling-disk
       - alert: HandoffResourceLow
         expr: handoff_resource_used / handoff_resource_limit >= 0.9
         for: 1m
         labels: { severity: critical }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the limit of {{ $labels.resource }} is in use"
-          runbook: docs/runbook.md#a-scarce-resource
+          runbook: docs/operators/runbook.md#a-scarce-resource
       - alert: HandoffResourceFilling
         expr: predict_linear(handoff_resource_used[6h], 86400) > handoff_resource_limit and handoff_resource_used > handoff_resource_limit / 2
         for: 1h
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.resource }} will reach its limit within a day"
-          runbook: docs/runbook.md#a-scarce-resource
+          runbook: docs/operators/runbook.md#a-scarce-resource
       - alert: HandoffAddressUnreachable
         expr: handoff_is_address_unreachable == 1
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: The validator's registered address does not lead to it
-          runbook: docs/runbook.md#an-unreachable-address
+          runbook: docs/operators/runbook.md#an-unreachable-address
       - alert: HandoffPruningSuspended
         expr: handoff_is_pruning_suspended == 1
         for: 10m
         labels: { severity: warning }
         annotations:
           summary: An archive or a store does not confirm old entries, so the node keeps them and its disk fills
-          runbook: docs/operations.md#retention
+          runbook: docs/operators/operations.md#retention
       - alert: HandoffStoreFailing
         expr: handoff_store_has_error == 1
         for: 10m
         labels: { severity: warning }
         annotations:
           summary: Requests to the object store {{ $labels.store }} fail
-          runbook: docs/object-stores.md#damage
+          runbook: docs/operators/object-stores.md#damage
       - alert: HandoffStoreDamaged
         expr: handoff_store_damaged_entries > 0
         for: 10m
         labels: { severity: warning }
         annotations:
           summary: The object store {{ $labels.store }} has missing or altered objects that no node has repaired
-          runbook: docs/object-stores.md#damage
+          runbook: docs/operators/object-stores.md#damage
       - alert: HandoffLogEntriesLost
         expr: handoff_lost_entries > 0
         for: 1m
         labels: { severity: critical }
         annotations:
           summary: Neither the node nor its peers hold {{ $value }} log entries
-          runbook: docs/operations.md#retention
+          runbook: docs/operators/operations.md#retention
       - alert: HandoffNodeNotCurrent
         expr: handoff_is_ready == 0
         for: 2m
         labels: { severity: warning }
         annotations:
           summary: The node is behind, or its keys or disk are unusable
-          runbook: docs/runbook.md#a-node-is-not-ready
+          runbook: docs/operators/runbook.md#a-node-is-not-ready
       - alert: HandoffSignerDown
         expr: handoff_signer_is_connected == 0
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: The remote signer does not answer, so the validator does not vote
-          runbook: docs/runbook.md#a-remote-signer-fails
+          runbook: docs/operators/runbook.md#a-remote-signer-fails
       - alert: HandoffSignerRefuses
         expr: rate(handoff_signer_refusals_total[5m]) > 0.5
         for: 2m
         labels: { severity: critical }
         annotations:
           summary: The remote signer keeps refusing requests, as it does for a second or a compromised node
-          runbook: docs/runbook.md#a-remote-signer-fails
+          runbook: docs/operators/runbook.md#a-remote-signer-fails
       - alert: HandoffFailover
         expr: increase(handoff_signer_lease_changes_total[10m]) > 0 and max_over_time(handoff_signer_standby_nodes[1h]) > 0
         labels: { severity: warning }
         annotations:
           summary: The signer has given its lease to another node
-          runbook: docs/runbook.md#replace-a-validators-machine
+          runbook: docs/operators/runbook.md#replace-a-validators-machine
       - alert: HandoffStandbyMissing
         expr: handoff_signer_standby_nodes == 0 and max_over_time(handoff_signer_standby_nodes[1d]) > 0
         for: 10m
         labels: { severity: warning }
         annotations:
           summary: The signer had a standby within the last day, and none follows the chain now
-          runbook: docs/keys.md#standby-nodes
+          runbook: docs/operators/keys.md#standby-nodes
       - alert: HandoffConflictingVotes
         expr: increase(handoff_conflicting_votes_total[2h]) > 0
         labels: { severity: critical }
         annotations:
           summary: A validator has signed conflicting votes, and the node has the proof
-          runbook: docs/participation.md#conflicting-votes
+          runbook: docs/operators/participation.md#conflicting-votes
       - alert: HandoffClockFault
         expr: handoff_has_clock_fault == 1
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: The node's clock, the majority's clocks or chain time is far from network time
-          runbook: docs/runbook.md#clock-fault
+          runbook: docs/operators/runbook.md#clock-fault
       - alert: HandoffClockUnsynchronized
         expr: handoff_is_validator == 1 and handoff_is_current == 1 and handoff_is_clock_synchronized == 0
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: No majority of the stake has confirmed this validator's time
-          runbook: docs/runbook.md#clock-fault
+          runbook: docs/operators/runbook.md#clock-fault
       - alert: HandoffValidatorNotVoting
         expr: handoff_is_validator == 1 and handoff_is_recovered == 0
         for: 2m
         labels: { severity: critical }
         annotations:
           summary: The validator has not finished its recovery
-          runbook: docs/runbook.md#lost-or-restored-disk
+          runbook: docs/operators/runbook.md#lost-or-restored-disk
       - alert: HandoffLate
         expr: max without (instance) (handoff_delay_seconds) > 60
         labels: { severity: warning }
         annotations:
           summary: The handoff has been running for {{ $value | humanizeDuration }}
-          runbook: docs/runbook.md#late-handoff
+          runbook: docs/operators/runbook.md#late-handoff
       - alert: HandoffValidatorDelaysHandoff
         expr: max without (instance, reason) (handoff_late_validator_stake)
         for: 50s
         labels: { severity: warning }
         annotations:
           summary: The handoff waits for validator {{ $labels.account }} at {{ $labels.address }}, with stake {{ printf "%.0f" $value }}
-          runbook: docs/runbook.md#late-handoff
+          runbook: docs/operators/runbook.md#late-handoff
       - alert: HandoffInvalidShares
         expr: handoff_dkg_has_invalid_shares == 1
         labels: { severity: critical }
         annotations:
           summary: The validator cannot use its key shares
-          runbook: docs/runbook.md#late-handoff
+          runbook: docs/operators/runbook.md#late-handoff
       - alert: HandoffNoCheckpoints
         expr: handoff_checkpoint_age_seconds > 120 and handoff_is_current == 1
         for: 1m
         labels: { severity: warning }
         annotations:
           summary: No checkpoint is being signed, so new transfers have no receipts
-          runbook: docs/runbook.md#late-handoff
+          runbook: docs/operators/runbook.md#late-handoff
       - alert: HandoffFewPeers
         # A validator that no node reaches fires HandoffValidatorMissing instead.
         expr: >
@@ -209,33 +209,33 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The node reaches only {{ $value }} validators, itself included, and another node reaches more
-          runbook: docs/runbook.md#a-node-is-not-ready
+          runbook: docs/operators/runbook.md#a-node-is-not-ready
       - alert: HandoffProgramOutdated
         expr: handoff_is_outdated == 1
         labels: { severity: critical }
         annotations:
           summary: The chain has activated a protocol version that the node lacks, so it neither serves nor votes
-          runbook: docs/runbook.md#upgrade-a-running-chain
+          runbook: docs/operators/runbook.md#upgrade-a-running-chain
       - alert: HandoffUpgradeNeeded
         expr: handoff_upgraded_stake_ratio and handoff_needs_upgrade == 1
         for: 1m
         labels: { severity: warning }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the stake has a protocol version that the node or its signer lacks, and it activates at 5/6"
-          runbook: docs/runbook.md#upgrade-a-running-chain
+          runbook: docs/operators/runbook.md#upgrade-a-running-chain
       - alert: HandoffValidatorNotUpgraded
         expr: max without (instance) (handoff_outdated_validator_stake and ignoring (account, address) handoff_upgraded_stake_ratio > 2 / 3)
         for: 10m
         labels: { severity: warning }
         annotations:
           summary: Validator {{ $labels.account }} at {{ $labels.address }}, with stake {{ printf "%.0f" $value }}, has not upgraded
-          runbook: docs/runbook.md#upgrade-a-running-chain
+          runbook: docs/operators/runbook.md#upgrade-a-running-chain
       - alert: HandoffTrustExpired
         expr: handoff_is_trust_expired == 1
         labels: { severity: critical }
         annotations:
           summary: The node needs --trusted-hash
-          runbook: docs/runbook.md#expired-trusting-period
+          runbook: docs/operators/runbook.md#expired-trusting-period
       - alert: HandoffSlowCommits
         expr: histogram_quantile(0.99, rate(handoff_commit_latency_seconds_bucket[5m])) > 2
         for: 5m

@@ -23,7 +23,7 @@ from .record import Exchange, Findings, Run
 from .replay import Replay, get_outcome
 
 PHASES = ["active", "frozen", "key_committed", "ended"]
-# The status and `retryable` of each code, from docs/api.md.
+# The status and `retryable` of each code, from docs/integrators/api.md.
 ERROR_CODES = {
     "invalid_request": (400, False),
     "invalid_transaction": (400, False),

@@ -1,4 +1,4 @@
-"""The canonical encodings and hashes of docs/specification.md, computed from the API's JSON."""
+"""The canonical encodings and hashes of docs/integrators/specification.md, computed from the API's JSON."""
 
 import struct
 from hashlib import sha256

@@ -1,4 +1,4 @@
-"""The votes, admissions, owner changes and parameter changes of docs/governance.md."""
+"""The votes, admissions, owner changes and parameter changes of docs/operators/governance.md."""
 
 from .encoding import DEFAULT_EXTENSION, Json
 

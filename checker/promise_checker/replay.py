@@ -1,4 +1,4 @@
-"""Replays the log from genesis by the rules of docs/ledger.md, in one pass.
+"""Replays the log from genesis by the rules of docs/protocol/ledger.md, in one pass.
 
 The handoff phase is derived from timestamps, not from the published freeze position. Unbondings are never
 released, so the log must be shorter than the unbonding period. The log does not list the placements that

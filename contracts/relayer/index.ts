@@ -1,4 +1,4 @@
-/** Helpers for relayers. `docs/bridges.md` shows how to use them. */
+/** Helpers for relayers. `docs/integrators/bridges.md` shows how to use them. */
 
 export * from "./calldata.js";
 export * from "./resume.js";

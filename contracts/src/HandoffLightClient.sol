@@ -28,7 +28,7 @@ struct SignedCheckpoint {
     bytes32 statementHash;
 }
 
-/// @notice The verifier of docs/specification.md. It has no owner, and anyone may relay.
+/// @notice The verifier of docs/integrators/specification.md. It has no owner, and anyone may relay.
 /// @dev Every root in `logRoots` is that of a prefix of the log of `checkpoint`, and entries verify
 /// only against those roots. So all verified entries belong to one log. A handoff adds only a key:
 /// the log size and root of its statement are never stored.

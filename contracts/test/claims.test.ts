@@ -1,4 +1,4 @@
-/** The `claim` function of `docs/bridges.md`, compiled from that page. */
+/** The `claim` function of `docs/integrators/bridges.md`, compiled from that page. */
 
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
@@ -13,7 +13,10 @@ import { DeployedContract } from "../tools/evm.js";
 import { NOW_MS, assertRevert, getReceipt, readValue } from "./fixtures.js";
 import { createAnchor, createFirstEpoch, signCheckpoint } from "./forks.js";
 
-const MANUAL = readFileSync(new URL("../../../docs/bridges.md", import.meta.url), "utf8");
+const MANUAL = readFileSync(
+  new URL("../../../docs/integrators/bridges.md", import.meta.url),
+  "utf8",
+);
 const BRIDGE_SOURCE = `// SPDX-License-Identifier: Apache-2.0
 pragma solidity ^0.8.28;
 

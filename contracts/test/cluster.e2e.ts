@@ -1,4 +1,4 @@
-/** Runs the commands of `docs/bridges.md` against a devnet of the binary in `HANDOFF_BINARY`. */
+/** Runs the commands of `docs/integrators/bridges.md` against a devnet of the binary in `HANDOFF_BINARY`. */
 
 import assert from "node:assert/strict";
 import { execFile, execFileSync } from "node:child_process";

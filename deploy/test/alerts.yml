@@ -19,7 +19,7 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: 25% of the stake is missing, and the chain stops at a third
-              runbook: docs/runbook.md#missing-validators
+              runbook: docs/operators/runbook.md#missing-validators
       - { eval_time: 10m, alertname: HandoffChainStopped }
       - eval_time: 11m
         alertname: HandoffChainStopped
@@ -27,14 +27,14 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: The chain has been stopped for 1m 0s
-              runbook: docs/runbook.md#the-chain-has-stopped
+              runbook: docs/operators/runbook.md#the-chain-has-stopped
       - eval_time: 5m
         alertname: HandoffValidatorMissing
         exp_alerts:
           - exp_labels: { severity: warning, account: aa, address: "host:7400" }
             exp_annotations:
               summary: Validator aa at host:7400, with stake 1000, is missing
-              runbook: docs/runbook.md#missing-validators
+              runbook: docs/operators/runbook.md#missing-validators
 
   - name: Two nodes miss one of four validators, and later one of them loses another peer
     interval: 1m
@@ -78,7 +78,7 @@ tests:
           - exp_labels: { severity: warning, account: bb, address: "host:7400" }
             exp_annotations:
               summary: The handoff waits for validator bb at host:7400, with stake 500
-              runbook: docs/runbook.md#late-handoff
+              runbook: docs/operators/runbook.md#late-handoff
 
   - name: A disk of 1 TB with 400 GB free loses 73 GB a day
     interval: 1m
@@ -95,7 +95,7 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: The data directory's disk will be full within a week
-              runbook: docs/runbook.md#a-filling-disk
+              runbook: docs/operators/runbook.md#a-filling-disk
 
   - name: A remote signer is down, and later refuses a few requests and then many
     interval: 15s
@@ -111,7 +111,7 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: The remote signer does not answer, so the validator does not vote
-              runbook: docs/runbook.md#a-remote-signer-fails
+              runbook: docs/operators/runbook.md#a-remote-signer-fails
       - { eval_time: 2m, alertname: HandoffSignerDown }
       - { eval_time: 5m, alertname: HandoffSignerRefuses }
       - eval_time: 10m
@@ -120,7 +120,7 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: The remote signer keeps refusing requests, as it does for a second or a compromised node
-              runbook: docs/runbook.md#a-remote-signer-fails
+              runbook: docs/operators/runbook.md#a-remote-signer-fails
 
   - name: Counters that are scraped at the default interval of Prometheus
     interval: 1m
@@ -136,7 +136,7 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: The remote signer keeps refusing requests, as it does for a second or a compromised node
-              runbook: docs/runbook.md#a-remote-signer-fails
+              runbook: docs/operators/runbook.md#a-remote-signer-fails
       - { eval_time: 4m, alertname: HandoffConflictingVotes }
       - eval_time: 8m
         alertname: HandoffConflictingVotes
@@ -144,7 +144,7 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: A validator has signed conflicting votes, and the node has the proof
-              runbook: docs/participation.md#conflicting-votes
+              runbook: docs/operators/participation.md#conflicting-votes
 
   - name: A validator without a witness restarts after a power loss
     interval: 1m
@@ -161,14 +161,14 @@ tests:
           - exp_labels: { severity: warning, instance: a }
             exp_annotations:
               summary: The validator has no witness, so a restart of a stopped chain needs its operator
-              runbook: docs/operations.md#witnesses
+              runbook: docs/operators/operations.md#witnesses
       - eval_time: 16m
         alertname: HandoffConfirmationNeeded
         exp_alerts:
           - exp_labels: { severity: critical, instance: a }
             exp_annotations:
               summary: The stopped chain waits for `handoff confirm-intact` on this node
-              runbook: docs/runbook.md#after-a-power-loss
+              runbook: docs/operators/runbook.md#after-a-power-loss
 
   - name: A validator and an observer have no confirmed time
     interval: 1m
@@ -187,7 +187,7 @@ tests:
           - exp_labels: { severity: warning, instance: a }
             exp_annotations:
               summary: No majority of the stake has confirmed this validator's time
-              runbook: docs/runbook.md#clock-fault
+              runbook: docs/operators/runbook.md#clock-fault
 
   - name: Memory grows toward its limit, and the address is unreachable
     interval: 1m
@@ -205,21 +205,21 @@ tests:
           - exp_labels: { severity: warning, resource: cgroup_memory_bytes }
             exp_annotations:
               summary: cgroup_memory_bytes will reach its limit within a day
-              runbook: docs/runbook.md#a-scarce-resource
+              runbook: docs/operators/runbook.md#a-scarce-resource
       - eval_time: 5h1m
         alertname: HandoffResourceLow
         exp_alerts:
           - exp_labels: { severity: critical, resource: cgroup_memory_bytes }
             exp_annotations:
               summary: 90.1% of the limit of cgroup_memory_bytes is in use
-              runbook: docs/runbook.md#a-scarce-resource
+              runbook: docs/operators/runbook.md#a-scarce-resource
       - eval_time: 10m
         alertname: HandoffAddressUnreachable
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: The validator's registered address does not lead to it
-              runbook: docs/runbook.md#an-unreachable-address
+              runbook: docs/operators/runbook.md#an-unreachable-address
 
   - name: A standby takes over, and the replaced node stays down
     interval: 1m
@@ -234,7 +234,7 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: The signer has given its lease to another node
-              runbook: docs/runbook.md#replace-a-validators-machine
+              runbook: docs/operators/runbook.md#replace-a-validators-machine
       - { eval_time: 15m, alertname: HandoffStandbyMissing }
       - eval_time: 25m
         alertname: HandoffStandbyMissing
@@ -242,7 +242,7 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: The signer had a standby within the last day, and none follows the chain now
-              runbook: docs/keys.md#standby-nodes
+              runbook: docs/operators/keys.md#standby-nodes
 
   - name: Half of the stake upgrades, then three quarters, and the version activates
     interval: 1m
@@ -262,7 +262,7 @@ tests:
           - exp_labels: { severity: warning, instance: a }
             exp_annotations:
               summary: 50% of the stake has a protocol version that the node or its signer lacks, and it activates at 5/6
-              runbook: docs/runbook.md#upgrade-a-running-chain
+              runbook: docs/operators/runbook.md#upgrade-a-running-chain
       - { eval_time: 19m, alertname: HandoffValidatorNotUpgraded }
       - eval_time: 35m
         alertname: HandoffValidatorNotUpgraded
@@ -270,7 +270,7 @@ tests:
           - exp_labels: { severity: warning, account: aa, address: "host:7400" }
             exp_annotations:
               summary: Validator aa at host:7400, with stake 1000, has not upgraded
-              runbook: docs/runbook.md#upgrade-a-running-chain
+              runbook: docs/operators/runbook.md#upgrade-a-running-chain
       - { eval_time: 39m, alertname: HandoffProgramOutdated }
       - eval_time: 41m
         alertname: HandoffProgramOutdated
@@ -278,4 +278,4 @@ tests:
           - exp_labels: { severity: critical, instance: a }
             exp_annotations:
               summary: The chain has activated a protocol version that the node lacks, so it neither serves nor votes
-              runbook: docs/runbook.md#upgrade-a-running-chain
+              runbook: docs/operators/runbook.md#upgrade-a-running-chain

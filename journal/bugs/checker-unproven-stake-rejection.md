@@ -1,6 +1,6 @@
 # The checker refused a documented rejection
 
-**Found by** a model that compared the checker with [the ledger's rules](../../docs/ledger.md). A `set_address` or `rotate_keys` that got `too_much_unproven_stake` would have counted as a violation of P4.
+**Found by** a model that compared the checker with [the ledger's rules](../../docs/protocol/ledger.md). A `set_address` or `rotate_keys` that got `too_much_unproven_stake` would have counted as a violation of P4.
 
 **Cause.** The replay accepted that reason only for actions that change stake. The limit on an inactive member's repeated changes applies to these two as well.
 

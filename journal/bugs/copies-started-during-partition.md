@@ -15,7 +15,7 @@ In the tester's script, the fourth validator now stops once the partition ends.
 
 ## What remains
 
-Both sides still acknowledge transfers during the partition, and `docs/safety.md` proves that this cannot be prevented. Requiring a successful dial of the
+Both sides still acknowledge transfers during the partition, and `docs/protocol/safety.md` proves that this cannot be prevented. Requiring a successful dial of the
 node's own address would have stopped the copies, but also every intact validator behind NAT. The copies disconnect from all peers when they meet
 their originals, so they see no proof and keep their entries until their operators stop them.
 

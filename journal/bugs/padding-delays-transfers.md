@@ -24,5 +24,5 @@ Two options were rejected on paper: ending a block's allowance at its prepare ce
 asserts the bound. In a run without the padding, the leader was replaced and the p99 stayed under 2
 s.
 
-**Fix.** The allowance is now one full block, the table's row of 2 MiB, and the test passes. The leader that adapts remains, and `docs/architecture.md` states its 2.2 s. Removing it needs payloads that are
+**Fix.** The allowance is now one full block, the table's row of 2 MiB, and the test passes. The leader that adapts remains, and `docs/protocol/architecture.md` states its 2.2 s. Removing it needs payloads that are
 disseminated before they are ordered.

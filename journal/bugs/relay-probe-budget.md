@@ -4,7 +4,7 @@ A model tester joined two halves of ten validators by one link, with eight keys 
 were acknowledged. Each relayed pair exchanged probes every 0.5 s, which alone needed 3,200 of the link's 2,048 signatures a second.
 
 Probes now have budgets apart from messages, and a node with many routes through several relays probes them less often. It notices
-their failures later: `docs/network.md` has the rule. `probes_of_many_routes_leave_room_for_messages_on_their_only_link` shows it.
+their failures later: `docs/protocol/network.md` has the rule. `probes_of_many_routes_leave_room_for_messages_on_their_only_link` shows it.
 
 The first version multiplied by all members. A second model tester found that one distant validator then took up to 13 s to replace a failed relay, instead of 3 s. The rule now counts
 only the members on the node's side of the shared links: `a_single_distant_node_notices_a_failed_relay_promptly`.

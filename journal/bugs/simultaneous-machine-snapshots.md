@@ -15,7 +15,7 @@ for a peer that reports a later epoch to prove it. [A proof](resume-below-verifi
 
 ## What remains
 
-The tester's own script still fails, because it restores every node. `docs/safety.md` proves that no protocol can tell that run from a power loss.
+The tester's own script still fails, because it restores every node. `docs/protocol/safety.md` proves that no protocol can tell that run from a power loss.
 
 ## Cost
 

@@ -5,7 +5,7 @@ at the end of a node's history within 3 s, the node installed a snapshot uncheck
 
 **Cause.** The check had a timeout, because all peers may have pruned that position. It did not tell silence from a refusal.
 
-**Fix.** The node [waits](../../docs/catch-up.md#catch-up) until some peer has refused and the connected peers that have not hold at most 1/3 of the
+**Fix.** The node [waits](../../docs/protocol/catch-up.md#catch-up) until some peer has refused and the connected peers that have not hold at most 1/3 of the
 stake. An invalid page counts as a refusal, since its sender could refuse as well.
 
 **Cost.** A slow link must carry the page before the installation. With a silent peer and without a connected quorum, the wait is 30 s.

@@ -59,7 +59,7 @@ That conclusion was wrong. Execution cannot know what a proposer will add after 
 | A reserve | A sender with 10,000 transfers a second has 4,000 in flight. A reserve of that many fees exceeds most balances, so the exception for a whole balance becomes the rule, and the proposer counts amounts anyway |
 | A sweep that waits for some blocks | The same, and it delays the sweep |
 
-So the fourth variant above was completed instead, and execution is unchanged. [The manual](../../docs/flow-control.md#paid-blocks) has the rules. Each counterexample has a scenario in
+So the fourth variant above was completed instead, and execution is unchanged. [The manual](../../docs/protocol/flow-control.md#paid-blocks) has the rules. Each counterexample has a scenario in
 `crates/simulator/tests/scenarios/unpaid_transfers.rs` or a test of the mempool.
 
 | Counterexample | Answer |

@@ -36,11 +36,11 @@ Models saw each of these once, or suspect it from the code. None has a script or
 | Lead | Reason |
 | --- | --- |
 | A validator whose nonce commits in an epoch's tail is ready although it cannot vote in the next | Such a nonce makes no node current, and readiness needs that. `a_node_whose_nonce_committed_in_the_tail_is_not_current_before_its_next_nonce` covers it |
-| A `drop` vote just after a replacement gets `no_effect` | That is the answer in the deciding vote's block, as [the manual](../../docs/governance.md#replacing-the-frozen-set) says. The test in the next row covers both answers |
+| A `drop` vote just after a replacement gets `no_effect` | That is the answer in the deciding vote's block, as [the manual](../../docs/operators/governance.md#replacing-the-frozen-set) says. The test in the next row covers both answers |
 | A departing member that has left gets `too_many_validators`, so a replacement vote fails | Its joiner has the slot, and its stake did not count toward the replacement before it left either. It bonds more, or a vote removes a member, as in `departing_member_that_has_left_enters_a_replacement_once_a_vote_frees_its_slot` |
 | Three funded transfers got the retryable "can no longer pay the fee" from a node that had been paused | A node's state only advances, and it admits nothing during the replay at its start. So it drops a transfer only if a committed state after the one that admitted it refuses it. A later credit may already exist, but `commit_timeout` claims no outcome, and the same bytes can be sent again. The run was not repeated |
 | A node stays ready after it logs that a damaged journal segment prevents its restart | That is intended: it has executed those blocks, and still votes and answers correctly. Pruning removes the segment |
-| A double-signer can evade evidence | [The manual](../../docs/participation.md#conflicting-votes) states that limit. A signer chooses who receives each vote, so no honest node need ever hold both |
+| A double-signer can evade evidence | [The manual](../../docs/operators/participation.md#conflicting-votes) states that limit. A signer chooses who receives each vote, so no honest node need ever hold both |
 | `Busy` blocks a snapshot's installation | It needs more than 1/3 of the stake to be connected and never answer |
 | `wait --disk-removable` times out on a large log | It has no timeout by default |
 | `journal/bounds` assumes that an overwrite needs no free space | A failed overwrite stops the node like any failed write, and the older value stays true. Every start also rewrites its unsynced data, so the runbook says that a copy-on-write file system needs free space |
@@ -50,8 +50,8 @@ Models saw each of these once, or suspect it from the code. None has a script or
 | Observers behind one address share a sync budget | That is intended: identities are free, so only the address distinguishes unstaked peers. A refused peer asks another node, or the same one after 50 ms |
 | The relayer exits once a halt is in one EVM block, which a reorganization may undo | That is intended: the exit tells the operator to stop the bridge, and the conflict stays real. Waiting for finality would delay that signal. The log has the report's call |
 | `handoff transaction` does not name the node that answered `expired` | That answer follows a read barrier and the chain check, so every honest node of the chain agrees. One `--node` selects the source |
-| `--dry-run` accepts a wrong `--chain-name`, and an expiry that is too far ahead | [The manual](../../docs/cli.md#signing) promises those checks only for a submission, which then exits with 3 or 6. Both values are valid with `--output`, for another chain or a later submission, and the preview signs nothing |
-| With `checkpoint_interval_ms = 60000`, TypeScript's default retries can end before the proof exists | The [documented](../../docs/bridges.md#typescript) 60 s have then passed, and the error is the retryable `history_unavailable`. A longer `retryTimeoutMs` covers that interval |
+| `--dry-run` accepts a wrong `--chain-name`, and an expiry that is too far ahead | [The manual](../../docs/operators/cli.md#signing) promises those checks only for a submission, which then exits with 3 or 6. Both values are valid with `--output`, for another chain or a later submission, and the preview signs nothing |
+| With `checkpoint_interval_ms = 60000`, TypeScript's default retries can end before the proof exists | The [documented](../../docs/integrators/bridges.md#typescript) 60 s have then passed, and the error is the retryable `history_unavailable`. A longer `retryTimeoutMs` covers that interval |
 | Behind one load-balanced URL, a client stops retrying at one backend's `pruned` | A client cannot address or count the backends, and `pruned` says that another node may have the entries. List the archive under its own URL |
 | A validator exhausts a shared sync budget | Each validator has its own |
 | A second restart with the same `--trusted-hash` finds the trust expired | That is intended: a forgotten flag must not renew a later epoch. The runbook says to repeat both steps |

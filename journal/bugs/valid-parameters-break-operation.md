@@ -15,5 +15,5 @@ because existing chains may have them.
 
 **The plan's limit.** A report now says how many terms fit into its epoch, and the plan accepts that many beyond the 100,000. The lowest count among the reports
 of the newest epoch applies, or that of the genesis for reports of earlier releases. The nodes still time out each abandoned term in turn, so such a recovery is slow.
-Skipping the terms would need a timeout without a certificate that leads into its term, which Theorem 2 of `docs/safety.md` excludes.
+Skipping the terms would need a timeout without a certificate that leads into its term, which Theorem 2 of `docs/protocol/safety.md` excludes.
 `a_plan_accepts_a_vote_counter_that_short_terms_have_advanced` in `crates/recovery/src/tests.rs` failed before.

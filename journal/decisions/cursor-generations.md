@@ -3,7 +3,7 @@
 ## Problem
 
 After a recovery with a loss, an exchange's cursor could lie above the new log's end. The node returned empty pages until the log had passed it, so the deposits below it were never listed. A model
-tester found that on real processes by following `docs/exchanges.md`, whose only remedy was an announcement by the operators.
+tester found that on real processes by following `docs/integrators/exchanges.md`, whose only remedy was an announcement by the operators.
 
 ## Decision
 

@@ -46,7 +46,7 @@ also finds damage. Uploads and stored bytes fall to at most 10 of 48 bytes for e
 
 ## Measurements
 
-`docs/catch-up.md` has the two runs with 200 million accounts. In the first, the node was killed 30 s after its download, before the shared disk had taken its base, and so fetched 9.7 GB again in 32 s.
+`docs/protocol/catch-up.md` has the two runs with 200 million accounts. In the first, the node was killed 30 s after its download, before the shared disk had taken its base, and so fetched 9.7 GB again in 32 s.
 
 While three validators served the download, the medians of the p50 and the p99 in windows of 100 ms were 40 and 59 ms in the first run, and 36 and 52 ms in the second. Afterwards they were 37 and 54 ms, and 34 and 50 ms. The longest p99 during
 the download was 152 ms in the second run. In the first it was 6.9 s, with stalls as in the seconds before, when the validators' [first bases](incremental-snapshots.md) were due.

@@ -1,6 +1,6 @@
 # Review of the DKG proof
 
-A second model, which had not written [docs/dkg-proof.md](../../docs/dkg-proof.md), tried to break each step and compared each equation with the code.
+A second model, which had not written [docs/protocol/dkg-proof.md](../../docs/protocol/dkg-proof.md), tried to break each step and compared each equation with the code.
 This is a model-written review. No person and no outside party has reviewed the proof.
 
 **No attack was found within the proof's model, and no equation or format changed.** One weakness in the code was fixed: a dealer's memory revealed its
@@ -120,4 +120,4 @@ one short reading. It compared Lemma 6 with `aggregator.rs`, `schnorr.rs`, `Shar
 
 The proof cites no theorem, so no verdict depends on a paper. The reviewer opened only the abstract and the start of the introduction of Bauer, Fuchsbauer
 and Loss, *A Classification of Computational Assumptions in the Algebraic Group Model*, and of Gurkan et al., *Aggregatable Distributed Key Generation*. A search
-did not find the paper by Das et al. The other attributions in [cryptography.md](../../docs/cryptography.md#security-status) were not checked.
+did not find the paper by Das et al. The other attributions in [cryptography.md](../../docs/protocol/cryptography.md#security-status) were not checked.

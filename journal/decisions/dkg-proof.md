@@ -1,7 +1,7 @@
 # Proving the DKG
 
 The DKG combines published parts in a way that none of their proofs covers, and [dkg-scheme.md](dkg-scheme.md) had only an informal argument.
-[docs/dkg-proof.md](../../docs/dkg-proof.md) is the written proof. A model wrote it, and it has had no outside review.
+[docs/protocol/dkg-proof.md](../../docs/protocol/dkg-proof.md) is the written proof. A model wrote it, and it has had no outside review.
 This file describes its first version. [dkg-proof-review.md](dkg-proof-review.md) records a second model's review, and the theorems that it added.
 
 ## The model

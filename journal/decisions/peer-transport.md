@@ -59,7 +59,7 @@ the last of ten 1 MB bursts took 584 ms against 2,339 ms. Tuning does not help a
 
 The node selects BBR for connections that leave the host. Against a warm CUBIC connection that costs 20 to
 40 ms at this distance, and it saves 1.4 s when a relay or a dealer uses an idle one.
-`congestion_control = ""` is the switch back. The initial windows need root, so `docs/operations.md`
+`congestion_control = ""` is the switch back. The initial windows need root, so `docs/operators/operations.md`
 describes them. Sending padding to open each window would need no privilege, but takes about 1 MB for each
 of 150 peers at every start. I did not build it.
 

@@ -7,7 +7,7 @@ release 0.3.0, or with the test's first version. The verdicts are model-written.
 | --- | --- | --- |
 | Three scenarios wait the 30 s resume delay | As strict, under the new rule | Each has over 10% of stake down, where the product now waits 30 s by design. The limit after the delay is still 30 s, and the assertions are the same. They no longer show a recovery within the first 30 s, which the product gave up |
 | The 8 h clock scenario enables the clock filter | As strict | Every real node has the filter, and chain time cannot go back without it. The skew, its duration, the seed and the 2 s bound are the same. The campaign still gives consensus raw skews |
-| `HonestSigning` forgets a lost disk's votes in terms that no certificate has reached | Weaker than needed, fixed | The exemption follows from `docs/safety.md` and concerns prepare votes, but the code forgot commit votes too. It now keeps them |
+| `HonestSigning` forgets a lost disk's votes in terms that no certificate has reached | Weaker than needed, fixed | The exemption follows from `docs/protocol/safety.md` and concerns prepare votes, but the code forgot commit votes too. It now keeps them |
 | Batch scenarios became shard scenarios | One was weaker, fixed | They now require every transfer instead of 85%, with bursts of 400 instead of 60, and end with the liveness check. But the follower forged only shards of unknown blocks, where it had forged the leader's batches. It now also forges shards of the blocks in flight |
 | The locality scenario commits 600 transfers instead of 4,000 | As strict | With 4,000, it counts 96 shards between regions even without strangers, since the leader then delegates to its neighbors by design. The attack and the limit of 0 are the same |
 | The scenario for early messages has ordered links | As strict | With reordering, it counts one fetch even without the flood. The flood and the limit of 0 are the same |
@@ -47,11 +47,11 @@ its budget of 1/3. Without such nodes, rotations are unlimited as before. A rota
 for its key. [Campaign failures](../bugs/campaign-failures.md#a-halt-after-a-key-rotation) has the reason.
 
 A model that wrote none of it read the change, and ran no seeds. **It is narrower than before, and justified.** The old budget required progress
-while 1/3 of the stake could not vote, which `docs/safety.md` already excluded. No check, timeout or latency bound changed. For safety, a key that
+while 1/3 of the stake could not vote, which `docs/protocol/safety.md` already excluded. No check, timeout or latency bound changed. For safety, a key that
 signs nothing is like a crash, and crashes are still unlimited. Two things are lost:
 
 - The budget also counts a new key that no set names yet, although its node still votes with the old one. So it omits some legal runs.
-- The rule that a new key counts as a fault entered `docs/operations.md` in the same commit. It is a real limit of the product: a rotation
+- The rule that a new key counts as a fault entered `docs/operators/operations.md` in the same commit. It is a real limit of the product: a rotation
   and a lost disk can together stop a chain on which every node runs.
 
 The same reviewer read the other changes to the simulator and the checker since `4815d50`. The invalid relay plans replace the invalid duties

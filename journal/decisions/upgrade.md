@@ -14,7 +14,7 @@ be committed on one node, certified on others and unknown to the rest, and nodes
 | Treat 0.3.0's rounds as term 0, and its certificates as prepare certificates | Chosen |
 
 No block is rewritten. `types/src/legacy.rs` converts the safety record and reads old commit proofs. The first timeout
-certificate after the upgrade then preserves every committed block, as `docs/safety.md` shows.
+certificate after the upgrade then preserves every committed block, as `docs/protocol/safety.md` shows.
 
 ## Test
 

@@ -10,7 +10,7 @@ count a distant or small validator whose votes no certificate needs, and a minor
 | A vote in every pong | It costs 10 pairings a second on the commit path, and software that drops only its vote messages passes |
 | The vote must name a committed block | It needs a history of hashes, and proves no more: a cheater can sign a hash that it has not verified |
 | An audit fails after a fixed time | Byzantine leaders of consecutive terms could keep their proposals from the victim for that long |
-| **A request for a recent vote, which fails after leaders with more than 1/3 of the stake have led** | Chosen. [The manual](../../docs/participation.md#vote-audits) has the rules |
+| **A request for a recent vote, which fails after leaders with more than 1/3 of the stake have led** | Chosen. [The manual](../../docs/operators/participation.md#vote-audits) has the rules |
 
 A slow validator discards votes that a certificate has overtaken, so it might have none to show. It already signed one of them a second, to tell a slow disk from a failed one. That vote's
 payload may be unverified, so it is sent only once the commits have reached its round. The first version also sent such a vote after this node's timeout of its term. A campaign of 300 seeds

@@ -19,7 +19,7 @@ known issues went from 27 to 32 to 36, one fix lost data, and a clock fault coul
 | Peers | A node after generation 0 announces its number. A lower peer asks for a proof, and then follows or stops |
 | Activation | `EpochState::protocol_version` is the version of the epoch's switch block. `Feature::StatementVoteDomain` needs version 5 |
 
-`docs/safety.md` has the rules, and `crates/model/src/generations` checks them.
+`docs/protocol/safety.md` has the rules, and `crates/model/src/generations` checks them.
 
 ## Where the code differs from the first design, and why
 

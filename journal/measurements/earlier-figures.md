@@ -150,7 +150,7 @@ median and 99th percentile in ms. For the second column, the history was evicted
 | Part | Size |
 | --- | --- |
 | History, with its indexes | 211 bytes for each transfer without a reference: 6.1 GB for 29 million |
-| [Account index](../../docs/storage.md) | 24 bytes for each transfer: 0.7 GB for 29 million |
+| [Account index](../../docs/protocol/storage.md) | 24 bytes for each transfer: 0.7 GB for 29 million |
 | Growth at 4,000 transfers/s | 81 GB and about 5,500 files a day. `retained_log_entries` limits it |
 | Snapshot | 48 bytes for each account and 40 for each unexpired transfer: 490 MB for 10 million accounts. Twice that while the next is written |
 | Journal | 70 to 130 MB |

@@ -8,7 +8,7 @@ votes on top of its own last vote, skips votes, and crosses into the next term w
 complaint is retractable, so that case does not arise. Recovery, two live epochs and the upgrade from Jolteon all interact
 with these rules, in schedules that random simulation rarely reaches.
 
-`crates/model` explores them exhaustively with `stateright`. `docs/safety.md` has the rules and proofs. A language model
+`crates/model` explores them exhaustively with `stateright`. `docs/protocol/safety.md` has the rules and proofs. A language model
 wrote both. The earlier Jolteon models are at commit `c634743`.
 
 ## Models
@@ -154,4 +154,4 @@ counterexamples. It omits clocks, the journaled statement, hashes that are sever
 With the [state hash](../decisions/trusted-state-hash.md), stake no longer matters. That model has 30 states, and eight changed rules have counterexamples.
 
 The model showed that the rule for blocks needs the old set's bound too. If Byzantine members hold half of the old set and under 1/3 of the new one, one honest commit vote completes a certificate
-for an abandoned tail. That is outside the fault model, and `docs/safety.md` now states the assumption.
+for an abandoned tail. That is outside the fault model, and `docs/protocol/safety.md` now states the assumption.

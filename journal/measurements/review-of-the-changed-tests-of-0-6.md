@@ -58,7 +58,7 @@ this time after reading the ledger's code. The removed route `/v1/status/epoch` 
 | 8102 | `shared_cores`, 21 bursts of at least 10,000 transfers | 63,732 | 20 | 83 | 208,114 | 3.7 s | 0, at first 50 |
 | 8103 | Three regions, 21 bursts, an unbonding period of 40 s | 63,393 | 20 | 67 | 224,000 | 3.6 s | 0, at first 1 |
 
-All 51 reports were `stale` for an item that the node had, from a node that began with an empty directory and whose nonce had not committed. `docs/api.md` documents that answer,
+All 51 reports were `stale` for an item that the node had, from a node that began with an empty directory and whose nonce had not committed. `docs/integrators/api.md` documents that answer,
 and `bae53684` has the same rule. The checker now accepts it, and checked the same histories again. No run had an object store or a Byzantine node.
 
 ## Earlier reproductions

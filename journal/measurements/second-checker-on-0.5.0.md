@@ -8,7 +8,7 @@ requests, among them "set of epoch 2 differs from the changes before its freeze"
 
 ## Method
 
-Another model tester updated a copy of that model from `docs/ledger.md`, `docs/governance.md` and `docs/api.md`, without reading the ledger's code, and before the first run.
+Another model tester updated a copy of that model from `docs/protocol/ledger.md`, `docs/operators/governance.md` and `docs/integrators/api.md`, without reading the ledger's code, and before the first run.
 
 | Rule of 0.5.0 | The old model |
 | --- | --- |

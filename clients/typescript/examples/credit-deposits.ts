@@ -1,4 +1,4 @@
-/** The deposit loop of `docs/exchanges.md`. It prints each verified deposit, and ends once it has caught up. */
+/** The deposit loop of `docs/integrators/exchanges.md`. It prints each verified deposit, and ends once it has caught up. */
 
 import { readFileSync } from "node:fs";
 

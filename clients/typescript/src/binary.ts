@@ -1,4 +1,4 @@
-/** The binary bodies of a batch and of its results, which `docs/api.md` specifies. */
+/** The binary bodies of a batch and of its results, which `docs/integrators/api.md` specifies. */
 
 import { Reader, concatBytes, decodeHex, encodeInteger, parseExactJson } from "./encoding.js";
 import { type Commit, readOutcome } from "./log.js";

@@ -2,7 +2,7 @@
 
 import type { Cursor } from "./log.js";
 
-/** The error codes of `docs/specification.md`. */
+/** The error codes of `docs/integrators/specification.md`. */
 export type VerificationErrorCode =
   | "malformed"
   | "wrong_chain"

@@ -1,4 +1,4 @@
-/** Pages of entries with one Merkle multiproof. `docs/specification.md` defines the checks. */
+/** Pages of entries with one Merkle multiproof. `docs/integrators/specification.md` defines the checks. */
 
 import { parseAccount } from "./account.js";
 import { type Hex, bytesToHex, createMalformedError, decodeHex } from "./encoding.js";

@@ -1,4 +1,4 @@
-/** Proofs of a page of the application's table. `docs/specification.md` defines the tree and the manifest. */
+/** Proofs of a page of the application's table. `docs/integrators/specification.md` defines the tree and the manifest. */
 
 import { sha256 } from "@noble/hashes/sha2.js";
 

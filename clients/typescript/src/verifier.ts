@@ -1,5 +1,5 @@
 /**
- * The verifier of `docs/specification.md`. It does no I/O and reads no clock. Each operation
+ * The verifier of `docs/integrators/specification.md`. It does no I/O and reads no clock. Each operation
  * returns a new state or throws a `VerificationError`, and never modifies its arguments.
  */
 

@@ -1,4 +1,4 @@
-//! The binary bodies of batches and log pages, which `docs/api.md` specifies. They have less than half
+//! The binary bodies of batches and log pages, which `docs/integrators/api.md` specifies. They have less than half
 //! of the bytes of JSON, and need no hex conversion.
 
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -1,4 +1,4 @@
-//! The JSON of the HTTP API, shared by the server and its clients. `docs/api.md` lists the routes.
+//! The JSON of the HTTP API, shared by the server and its clients. `docs/integrators/api.md` lists the routes.
 //!
 //! Bytes are lower-case hex. Amounts and stakes are decimal strings. Responses may gain fields, so
 //! their types accept unknown ones. Requests do not.

@@ -1,4 +1,4 @@
-//! The record of each validator's work in one epoch. `docs/participation.md` explains the figures.
+//! The record of each validator's work in one epoch. `docs/operators/participation.md` explains the figures.
 
 use handoff_types::{AccountId, Epoch, Round, Stake};
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! The report of a run. `docs/benchmarking.md` defines each field.
+//! The report of a run. `docs/operators/benchmarking.md` defines each field.
 //!
 //! A `time_ms` counts from the start of the harness's clock. A figure without samples is `null`.
 

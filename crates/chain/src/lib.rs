@@ -1,5 +1,5 @@
 //! The replicated state machine: the epoch machine, the log and the replay window, joined with an
-//! [`Application`]. `docs/ledger.md` describes its rules.
+//! [`Application`]. `docs/protocol/ledger.md` describes its rules.
 //!
 //! Equal blocks give equal entries and equal state roots. Nothing here reads a clock, and the only
 //! I/O is that of [`Snapshot::spill_replay_window`].

@@ -1,4 +1,4 @@
-//! The `handoff` command, for the ledger or any other application. `docs/cli.md` lists its subcommands
+//! The `handoff` command, for the ledger or any other application. `docs/operators/cli.md` lists its subcommands
 //! and exit codes.
 //!
 //! ```no_run

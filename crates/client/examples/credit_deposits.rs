@@ -1,4 +1,4 @@
-//! The deposit loop of `docs/exchanges.md`. It prints each verified deposit, and ends once it has caught up.
+//! The deposit loop of `docs/integrators/exchanges.md`. It prints each verified deposit, and ends once it has caught up.
 //!
 //! `cargo run --release -p handoff-client --example credit_deposits -- STATE_FILE ACCOUNT URL...`
 

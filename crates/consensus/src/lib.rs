@@ -15,7 +15,7 @@
 //!
 //! The crate does no I/O. Of a payload it knows the size, and whether it is the switch that fixes
 //! the epoch's boundary. [`Consensus`] takes messages and the time, and queues [`Effect`]s.
-//! `docs/safety.md` has the safety argument.
+//! `docs/protocol/safety.md` has the safety argument.
 
 mod condition;
 mod context;

@@ -1,4 +1,4 @@
-//! The cryptography of `handoff`. `docs/cryptography.md` describes the schemes and their limits.
+//! The cryptography of `handoff`. `docs/protocol/cryptography.md` describes the schemes and their limits.
 //!
 //! Keys and signatures are plain bytes, validated when they are used. No input from a peer causes
 //! a panic. Secret keys and shares are zeroized on drop and have no `Debug` or encoding.

@@ -1,4 +1,4 @@
-//! Creates each epoch's group key and signs with it. `docs/handoff.md` describes the protocol.
+//! Creates each epoch's group key and signs with it. `docs/protocol/handoff.md` describes the protocol.
 //!
 //! Nothing here does I/O, reads a clock or keeps state on disk.
 

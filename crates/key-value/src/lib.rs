@@ -1,5 +1,5 @@
 //! A key-value store that runs on `handoff` nodes instead of the ledger. It uses only the public
-//! interfaces of the other crates. `docs/applications.md` describes them.
+//! interfaces of the other crates. `docs/integrators/applications.md` describes them.
 
 mod balances;
 mod cluster;

@@ -1,4 +1,4 @@
-//! The application of the `handoff` node: the staking module with accounts and fees. `docs/ledger.md` describes its rules.
+//! The application of the `handoff` node: the staking module with accounts and fees. `docs/protocol/ledger.md` describes its rules.
 
 mod accounts;
 mod balance_cache;

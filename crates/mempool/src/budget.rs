@@ -1,4 +1,4 @@
-//! Which transfers a proposer knows to be paid. `docs/flow-control.md` has the rule and its proof.
+//! Which transfers a proposer knows to be paid. `docs/protocol/flow-control.md` has the rule and its proof.
 //!
 //! A block is ordered before its ancestors execute. So the proposer sums what the uncommitted blocks
 //! may debit from each sender, and omits a transfer whose fee the committed balance may then not cover.

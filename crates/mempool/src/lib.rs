@@ -1,5 +1,5 @@
 //! Transactions and read barriers, from their submission to their commit. Nothing here does I/O or
-//! verifies a signature. `docs/flow-control.md` describes the model.
+//! verifies a signature. `docs/protocol/flow-control.md` describes the model.
 //!
 //! Each node sends one stream of items to the proposers, within a credit. A block acknowledges the
 //! items that it contains, so no peer's claim affects a credit, a refusal or a complaint.

@@ -1,4 +1,4 @@
-//! The tuned numbers of flow control. `docs/flow-control.md` has the model that relates them.
+//! The tuned numbers of flow control. `docs/protocol/flow-control.md` has the model that relates them.
 
 use std::time::Duration;
 

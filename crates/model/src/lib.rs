@@ -1,4 +1,4 @@
-//! Exhaustive checks of small models of the protocol. `docs/safety.md` has the rules and their
+//! Exhaustive checks of small models of the protocol. `docs/protocol/safety.md` has the rules and their
 //! proofs, and `journal/measurements/model-check.md` has the bounds.
 //!
 //! `resume` and `freshness` drive the product's `ResumeMachine`, and `failover` its merging of records.

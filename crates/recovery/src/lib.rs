@@ -2,7 +2,7 @@
 //!
 //! Each stopped node writes a [`Report`]. Every operator computes the same [`Plan`] from all of the
 //! reports, and applies it to its own node. The nodes then resume as they do after any full restart.
-//! Nothing here votes or contacts a peer. `docs/safety.md` has the argument.
+//! Nothing here votes or contacts a peer. `docs/protocol/safety.md` has the argument.
 
 mod error;
 mod export;

@@ -2,7 +2,7 @@
 //!
 //! After the handshake, each frame is a `u32` length, a `u64` request id and a Borsh body. Each
 //! request gets one response with its id. [`ConsensusRequest`]s are answered in order. A request that the
-//! signer's versions lack is refused. `docs/network.md` has the rules for changing a message.
+//! signer's versions lack is refused. `docs/protocol/network.md` has the rules for changing a message.
 
 use std::sync::Arc;
 

@@ -2,7 +2,7 @@
 //!
 //! Every start begins a recovery, which normally ends when the node's nonce commits. If so many
 //! validators restart that nothing commits, [`ResumeMachine`] ends it once all of the following hold.
-//! Each [`WaitReason`] names one condition, and `docs/safety.md` has the proof.
+//! Each [`WaitReason`] names one condition, and `docs/protocol/safety.md` has the proof.
 //!
 //! - The node has seen no commit for its stall timeout, and since then none of a newly certified block.
 //! - The record covers its key, and a witness or the operator shows that the record is current.

@@ -1,5 +1,5 @@
 //! A deterministic discrete-event simulator that runs the node's actors, storage and cryptography
-//! on one thread. `docs/testing.md` describes its use.
+//! on one thread. `docs/protocol/testing.md` describes its use.
 //!
 //! A run is a function of its [`Config`] and of the calls made on its [`Simulation`]. Safety is
 //! checked after every step, and liveness by [`Simulation::finish`]. [`run_seed`] derives the

@@ -245,7 +245,7 @@ impl SigningHistory {
 
     /// A replaced disk has no record of earlier signatures. They still bind the validator, except
     /// for its prepare votes in a term that no certificate has reached: the nonce cannot commit
-    /// below those blocks, so they are never certified (`docs/safety.md`).
+    /// below those blocks, so they are never certified (`docs/protocol/safety.md`).
     pub fn replace_disk(&mut self, checker: &Checker) {
         for (epoch, history) in &mut self.epochs {
             history.obligations = Obligations::default();

@@ -1,5 +1,5 @@
 //! Staking and governance, as a module that an application composes with its own state.
-//! `docs/ledger.md` describes its rules, and `docs/applications.md` the composition.
+//! `docs/protocol/ledger.md` describes its rules, and `docs/integrators/applications.md` the composition.
 //!
 //! An application holds a [`Staking`], returns it as its [`handoff_chain::ValidatorPolicy`], and
 //! calls [`Staking::begin_block`] and [`Staking::execute_action`]. In a snapshot, the module takes

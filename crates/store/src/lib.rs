@@ -1,4 +1,4 @@
-//! Archives of the log, the handoffs and the state in object stores. `docs/object-stores.md` is the
+//! Archives of the log, the handoffs and the state in object stores. `docs/operators/object-stores.md` is the
 //! manual.
 //!
 //! A store is untrusted. Entries are verified against the roots of the node's own log. An index is

@@ -1,4 +1,4 @@
-//! Catch-up and backfill. `docs/catch-up.md` describes the protocol.
+//! Catch-up and backfill. `docs/protocol/catch-up.md` describes the protocol.
 //!
 //! Nothing that a peer sends is trusted. Blocks go to the replica, which verifies them. Everything
 //! else is verified here. Calls block on storage, and never on the network or a clock.

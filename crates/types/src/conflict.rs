@@ -2,7 +2,7 @@
 //!
 //! An honest validator signs a commit vote only for a prepared block, and a round has at most one
 //! in each domain. A recovery changes neither fact. It can explain two prepare votes or two proposals in a round, so
-//! those are no proof (`docs/safety.md`).
+//! those are no proof (`docs/protocol/safety.md`).
 
 use std::io::{self, Read, Write};
 

@@ -2,7 +2,7 @@
 //!
 //! A recovery that may discard committed blocks begins a new *generation*. Votes and handoff
 //! statements name their generation, so a discarded history cannot pass for the recovered one.
-//! `docs/safety.md` has the rules and their proof.
+//! `docs/protocol/safety.md` has the rules and their proof.
 
 use std::io::{self, Read};
 use std::sync::Arc;

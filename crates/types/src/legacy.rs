@@ -2,7 +2,7 @@
 //!
 //! Its rounds are those of term 0, in which no later release votes. Its certificates count as
 //! prepare certificates, so the first timeout certificate after an upgrade preserves every block
-//! that it committed. `docs/safety.md` has the argument.
+//! that it committed. `docs/protocol/safety.md` has the argument.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::Hash;

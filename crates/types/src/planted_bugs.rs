@@ -1,4 +1,4 @@
-//! Switches for deliberate bugs, which show that the simulator detects them (docs/testing.md).
+//! Switches for deliberate bugs, which show that the simulator detects them (docs/protocol/testing.md).
 //!
 //! They exist only with `--cfg planted_bugs`, under which a node does not compile. A Cargo feature
 //! would not do, because a workspace build would enable it for every binary.

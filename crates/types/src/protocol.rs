@@ -4,7 +4,7 @@
 //! an epoch, so such a payload's encoding names the version that built it, and it replays under that.
 //!
 //! To add a version, give it a constant, make that [`ProtocolVersion::NEWEST`] and list its features
-//! here. `docs/architecture.md` has the rules that its changes must follow.
+//! here. `docs/protocol/architecture.md` has the rules that its changes must follow.
 
 use std::io::{self, Read, Write};
 

@@ -456,7 +456,9 @@ pub enum Rejection {
          proposal has passed or does not apply to the current epoch"
     )]
     NoEffect,
-    #[error("the changed parameters would be out of range; docs/operations.md lists the ranges")]
+    #[error(
+        "the changed parameters would be out of range; docs/operators/operations.md lists the ranges"
+    )]
     InvalidParameters,
     #[error(
         "the new owner has a validator in the previous, current or a future set; use a new key"

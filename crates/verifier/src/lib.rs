@@ -2,7 +2,7 @@
 //!
 //! Nothing here does I/O, reads a clock or samples randomness. Each operation takes a
 //! [`TrustedState`], a proof and the current time, and returns a new state or a [`VerifyError`].
-//! `docs/light-client.md` explains the trust model.
+//! `docs/integrators/light-client.md` explains the trust model.
 
 mod application_state;
 mod balance;

@@ -1,4 +1,4 @@
-//! Checks a history against the promises P1 to P5, as `docs/benchmarking.md` lists them.
+//! Checks a history against the promises P1 to P5, as `docs/operators/benchmarking.md` lists them.
 //!
 //! The checker trusts only the genesis file and the opening balances. It has its own model of
 //! balances and validator sets, and shares no logic with the ledger. The final log passes through

@@ -23,7 +23,7 @@ use crate::BalanceTable;
 ///
 /// The chain checks each transaction's signature, expiry and uniqueness, and gives it a position.
 ///
-/// `docs/applications.md` describes how to implement it and run it on a node.
+/// `docs/integrators/applications.md` describes how to implement it and run it on a node.
 pub trait Application: Execution + Admission + Queries + Persistence + Any + Send + Sync {
     type GenesisError: std::error::Error + From<GenesisError>
     where

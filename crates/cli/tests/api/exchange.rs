@@ -1,4 +1,4 @@
-//! Runs the procedure of `docs/exchanges.md` with the `handoff` command, while nodes fail.
+//! Runs the procedure of `docs/integrators/exchanges.md` with the `handoff` command, while nodes fail.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -30,9 +30,12 @@ async fn every_operation_matches_its_description() -> Result<()> {
     for keyword in ["allOf", "int32"] {
         assert!(!document.to_string().contains(keyword), "the document contains {keyword}");
     }
-    let manual = include_str!("../../../../docs/api.md");
+    let manual = include_str!("../../../../docs/integrators/api.md");
     for (template, item) in paths {
-        assert!(manual.contains(&format!(" {template}`")), "docs/api.md omits {template}");
+        assert!(
+            manual.contains(&format!(" {template}`")),
+            "docs/integrators/api.md omits {template}"
+        );
         let id = match template.starts_with("/v1/accounts") {
             true => KEYS.derive_load_key(0).get_public_key().to_string(),
             false => commit.id.to_string(),

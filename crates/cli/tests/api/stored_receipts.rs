@@ -1,4 +1,4 @@
-//! The procedures of "Stored receipts" in `docs/light-client.md`.
+//! The procedures of "Stored receipts" in `docs/integrators/light-client.md`.
 
 use anyhow::{Context, Result};
 use handoff_client::verifier::TrustedState;

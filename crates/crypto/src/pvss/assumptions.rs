@@ -1,4 +1,4 @@
-//! Each test removes one hypothesis of `docs/dkg-proof.md` and obtains the group secret or a forgery.
+//! Each test removes one hypothesis of `docs/protocol/dkg-proof.md` and obtains the group secret or a forgery.
 //! They show why callers of [`DkgSession::new`] must meet its preconditions.
 
 use std::sync::Arc;

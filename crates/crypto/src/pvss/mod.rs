@@ -1,4 +1,4 @@
-//! Aggregatable, publicly verifiable secret sharing. `docs/cryptography.md` has the equations.
+//! Aggregatable, publicly verifiable secret sharing. `docs/protocol/cryptography.md` has the equations.
 //!
 //! A dealer samples a polynomial `p` and one `r_k` for each slot `k`, and publishes
 //!

@@ -1,5 +1,5 @@
 //! Continuing a validator from the record of its remote signer, after another host has run it.
-//! `docs/safety.md` has the argument, under "Failover".
+//! `docs/protocol/safety.md` has the argument, under "Failover".
 
 use handoff_signer::{ConsensusKeyHolder, Keyring};
 use handoff_types::SafetyRecord;

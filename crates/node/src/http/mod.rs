@@ -1,4 +1,4 @@
-//! The HTTP API and the status page. `docs/api.md` is the manual.
+//! The HTTP API and the status page. `docs/integrators/api.md` is the manual.
 //!
 //! Invariants:
 //! - An answer about the present, and every "not found", comes from behind a read barrier.

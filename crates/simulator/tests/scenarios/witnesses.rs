@@ -116,7 +116,7 @@ fn a_rolled_back_minority_recovers_by_its_nonce_without_a_confirmation() -> Outc
     commit_transfers(&mut simulation, 3, 3)
 }
 
-/// `docs/safety.md` proves that no node can tell a false confirmation from a true one.
+/// `docs/protocol/safety.md` proves that no node can tell a false confirmation from a true one.
 #[test]
 fn a_rolled_back_quorum_forks_only_once_a_quorum_has_confirmed_falsely() -> Outcome {
     let mut simulation = roll_back_nodes(build_config(4), &VALIDATORS, SILENT_ROLLBACK)?;

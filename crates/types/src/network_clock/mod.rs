@@ -14,7 +14,7 @@
 //! third of the stake. Otherwise restarted nodes would add up to a majority, one at a time.
 //!
 //! The trusting period never uses network time, or retired validators could extend it.
-//! `docs/safety.md` has the bounds that these rules give.
+//! `docs/protocol/safety.md` has the bounds that these rules give.
 
 mod bounds;
 mod status;

@@ -1,4 +1,4 @@
-//! Checks the files in `vectors/`, which `docs/specification.md` describes.
+//! Checks the files in `vectors/`, which `docs/integrators/specification.md` describes.
 //!
 //! They pin the wire format, and the TypeScript and Solidity verifiers read them too. After a
 //! deliberate format change, rewrite them with
