@@ -11,7 +11,7 @@ binary=target/release/handoff
   build_stages=(
     build-tests build-release install lint-rust build-old:{base,0.5.0,6d5550b,0.4.0,0.3.0}
     lint-crate:{benchmarks/consensus-comparison,benchmarks/dkg-comparison,benchmarks/state-comparison,benchmarks/wan-forwarder,fuzz}
-    build-planted-bugs build-clients packages minio python-environment lint-python journal-index
+    build-planted-bugs build-clients packages minio python-environment lint-python journal-index links
   )
   background_stages=(lint-shell planted-bugs)
   # The relayer's tests take as long as the Rust tests, and mostly wait.
@@ -128,6 +128,10 @@ run_lint_python() {
 
 run_journal_index() {
   scripts/index-journal.sh --check
+}
+
+run_links() {
+  scripts/check-links.py
 }
 
 run_tests() {
