@@ -51,7 +51,7 @@ Models saw each of these once, or suspect it from the code. None has a script or
 | The relayer exits once a halt is in one EVM block, which a reorganization may undo | That is intended: the exit tells the operator to stop the bridge, and the conflict stays real. Waiting for finality would delay that signal. The log has the report's call |
 | `handoff transaction` does not name the node that answered `expired` | That answer follows a read barrier and the chain check, so every honest node of the chain agrees. One `--node` selects the source |
 | `--dry-run` accepts a wrong `--chain-name`, and an expiry that is too far ahead | [The manual](../../docs/operators/cli.md#signing) promises those checks only for a submission, which then exits with 3 or 6. Both values are valid with `--output`, for another chain or a later submission, and the preview signs nothing |
-| With `checkpoint_interval_ms = 60000`, TypeScript's default retries can end before the proof exists | The [documented](../../docs/integrators/bridges.md#typescript) 60 s have then passed, and the error is the retryable `history_unavailable`. A longer `retryTimeoutMs` covers that interval |
+| With `checkpoint_interval_ms = 60000`, TypeScript's default retries can end before the proof exists | The [documented](../../docs/integrators/sdks.md#typescript) 60 s have then passed, and the error is the retryable `history_unavailable`. A longer `retryTimeoutMs` covers that interval |
 | Behind one load-balanced URL, a client stops retrying at one backend's `pruned` | A client cannot address or count the backends, and `pruned` says that another node may have the entries. List the archive under its own URL |
 | A validator exhausts a shared sync budget | Each validator has its own |
 | A second restart with the same `--trusted-hash` finds the trust expired | That is intended: a forgotten flag must not renew a later epoch. The runbook says to repeat both steps |

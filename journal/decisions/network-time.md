@@ -2,7 +2,7 @@
 
 **Problem.** Each validator voted by its own clock, behind a filter that delayed a jump by 10 s. One shared time source could then move chain time for good, and
 [stop the handoffs](../bugs/corrected-clock-jump.md) until real time caught up. [One slow clock that the quorum needed](../bugs/slow-clock-in-the-quorum.md) stopped transfers.
-Five tests were expected failures. A model designed and built this replacement. [The manual](../../docs/protocol/safety.md#network-time) has its rules.
+Five tests were expected failures. A model designed and built this replacement. [The manual](../../docs/protocol/network-time.md) has its rules.
 
 **Decision.** The voting rule stays, and the clock that it reads changes. Network time is the uptime plus an offset that only more than half of the total stake can move.
 

@@ -1,6 +1,6 @@
 # Pipelined consensus: the design, and what went wrong on the way
 
-[The architecture](../../docs/protocol/architecture.md#consensus) describes the result. [Model check](../measurements/model-check.md) has the flaws in the
+[The architecture](../../docs/protocol/consensus.md) describes the result. [Model check](../measurements/model-check.md) has the flaws in the
 rules, and [WAN tuning](../measurements/wan-pipelined.md) has the measurements. Jolteon is at `c634743`, and `46eea27` replaced it.
 
 ## Decisions
