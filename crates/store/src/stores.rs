@@ -94,14 +94,12 @@ impl StoreState {
         self.damage.retain(|other, damage| *other != index || damage.found_at >= started_at);
     }
 
-    /// Counts the write of an object of the subtree `index`, and returns true, unless that was its
-    /// publication.
-    pub fn record_repair(&mut self, index: u64) -> bool {
-        let is_published = index < self.examined_count
+    /// Whether a write of an object of the subtree `index` is a repair, and not its publication. The
+    /// caller must ask before it reads the object, because the publisher can finish during that read.
+    pub fn is_published(&self, index: u64) -> bool {
+        index < self.examined_count
             && (self.unpublished.as_ref())
-                .is_some_and(|ranges| !ranges.iter().any(|range| range.contains(&index)));
-        self.repair_count += u64::from(is_published);
-        is_published
+                .is_some_and(|ranges| !ranges.iter().any(|range| range.contains(&index)))
     }
 
     pub fn find_first_unpublished(&self) -> Option<u64> {

@@ -66,9 +66,10 @@ impl<'a> Scrubber<'a> {
         let VerifiedSubtree { output: builder, mut is_repaired, .. } =
             self.log.verify_subtree(self.store, index, root, add_entries)?;
         let (record, parts) = builder.finish();
+        let was_published = self.store.state.lock().is_published(index);
         for part in parts {
             if bucket.repair_object(&names::format_index_part(part.hash), part.bytes)? {
-                self.store.state.lock().record_repair(index);
+                self.store.state.lock().repair_count += u64::from(was_published);
                 is_repaired = true;
             }
         }

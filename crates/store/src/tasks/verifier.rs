@@ -42,6 +42,7 @@ impl StoredLog {
                 bucket.scan_subtree(index, root, |entries| fold(&mut output, entries))?;
             Ok((output, metadata))
         };
+        let was_published = store.state.lock().is_published(index);
         let (mut result, mut is_repaired) = (download(), false);
         if let Some(error) =
             result.as_ref().err().filter(|error| error.is_damage() && !bucket.config.read_only)
@@ -53,7 +54,8 @@ impl StoredLog {
             };
             if let Some(copy) = self.scan_local_subtree(index, root, |_| {})?.or_else(find_copy) {
                 self.write_subtree(bucket, copy)?;
-                if store.state.lock().record_repair(index) {
+                if was_published {
+                    store.state.lock().repair_count += 1;
                     tracing::warn!(%error, "wrote an object again");
                 }
                 (result, is_repaired) = (download(), true);
