@@ -205,6 +205,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [The ceremony accepts old node keys with which the chain cannot start](bugs/ceremony-accepts-old-keys.md)
 - [The ceremony accepted a rehearsal's data directory](bugs/ceremony-accepts-rehearsal-directory.md)
 - [The check of timeouts missed an adversary that led without a commit](bugs/check-missed-a-leading-adversary.md)
+- [The promise checker failed after a pause of its virtual machine](bugs/checker-after-a-clock-jump.md)
 - [The promise checker fails when a killed node is reaped](bugs/checker-races-with-exit.md)
 - [The checker refused a documented rejection](bugs/checker-unproven-stake-rejection.md)
 - [A node that restarted without a quorum served no receipts](bugs/checkpoint-lost-at-restart.md)

@@ -10,6 +10,7 @@ from typing import Any, BinaryIO, TypeVar
 import aiohttp
 import orjson
 
+from .clock import Clock
 from .encoding import compute_hash
 from .record import Exchange
 
@@ -61,6 +62,7 @@ class Client:
         self.session, self.output, self.chain_id = session, output, chain_id
         self.foreign_exchanges: asyncio.Queue[Exchange] = asyncio.Queue()
         self.origin_time = time.monotonic()
+        self.clock = Clock()
         self.body_indices: dict[bytes, int] = {}
         self.in_flight_counts: Counter[str] = Counter()
         # The highest values that any node has reported.
@@ -111,6 +113,7 @@ class Client:
             self.foreign_exchanges.put_nowait(exchange)
         self.log_size = max(self.log_size, int(exchange.headers.get("log-size", 0)))
         self.epoch = max(self.epoch, int(exchange.headers.get("local-epoch", 0)))
+        self.clock.advance_to(int(exchange.headers.get("timestamp-ms", 0)))
         self.write_exchange(exchange, compute_hash(data))
         return exchange
 

@@ -35,10 +35,6 @@ INVALID_PATHS = {
 }
 
 
-def get_wall_time_ms() -> int:
-    return time.time_ns() // 1_000_000
-
-
 def is_final(exchange: Exchange) -> bool:
     return exchange.status == 200 or exchange.get_code() == "expired"
 
@@ -96,7 +92,7 @@ class Workload:
                 [20_000, self.random.randint(-100, 300), 3_000, self.max_expiry_ms - 2_000], [6, 2, 1, 1]
             )[0]
         nonce = self.random.getrandbits(64)
-        return sign_action(self.chain_id, key, action, nonce, get_wall_time_ms() + lifetime_ms)
+        return sign_action(self.chain_id, key, action, nonce, self.client.clock.get_time_ms() + lifetime_ms)
 
     def sign_transfer(self, lifetime_ms: int | None = None) -> Json:
         action = {
@@ -195,7 +191,7 @@ class Workload:
         if self.last_acknowledged:
             for transaction in (self.last_acknowledged, random.choice(self.transactions)):
                 reads.append(("transaction", compute_id(self.chain_id, transaction["body"])))
-        expires_at_ms = get_wall_time_ms() + random.randint(-5_000, 1_000)
+        expires_at_ms = self.client.clock.get_time_ms() + random.randint(-5_000, 1_000)
         return [*reads, ("transaction", format_id(expires_at_ms, random.randbytes(32)))]
 
     async def read_once(self) -> None:
