@@ -11,7 +11,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Refusal};
 use handoff_types::{
-    AccountId, Amount, Epoch, Feature, FreeAction, LogEntry, Outcome, Position, PublicKey,
+    AccountId, Action, Amount, Epoch, Feature, FreeAction, LogEntry, Outcome, Position, PublicKey,
     Rejection, TransactionBody,
 };
 
@@ -22,13 +22,25 @@ pub const FEE_ACCOUNT: AccountId = PublicKey([0; 32]);
 /// A validator's allowance gains one free entry in each interval, up to the maximum.
 const FREE_ENTRY_INTERVAL_MS: u64 = 60_000;
 const MAX_FREE_ENTRY_COUNT: u64 = 64;
+/// An operator cannot use this many of the last free entries, so a stolen key cannot prevent its revocation.
+const OWNER_RESERVE_COUNT: u64 = 32;
+
+/// The part of a validator's allowance that one sender may use.
+#[derive(Clone, Copy)]
+struct Allowance {
+    owner: AccountId,
+    max_entry_count: u64,
+}
 
 fn is_allowance_eligible(entry: &LogEntry) -> bool {
-    let is_unauthorized = matches!(
-        entry.outcome,
-        Outcome::Rejected(Rejection::NotValidator | Rejection::NoOwnershipOffer)
-    );
-    entry.transaction.body.action.is_free_for_validators() && !is_unauthorized
+    let action = &entry.transaction.body.action;
+    let is_unauthorized = match entry.outcome {
+        Outcome::Rejected(Rejection::NoOwnershipOffer | Rejection::NotOperator) => true,
+        // An operator's entry is free even if its validator is not in the set that the action needs.
+        Outcome::Rejected(Rejection::NotValidator) => !matches!(action, Action::Operate { .. }),
+        _ => false,
+    };
+    action.is_free_for_validators() && !is_unauthorized
 }
 
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -90,14 +102,14 @@ impl Ledger {
         }
     }
 
-    /// Returns the owner whose allowance covers `body`, or `None` if the action is never free.
+    /// Returns the allowance that covers `body`, or `None` if the action is never free.
     /// It fails if the action is free for validators, and the sender may not act for one.
     fn authorize_free_action(
         &self,
         context: &ExecutionContext,
         TransactionBody { sender, action, .. }: &TransactionBody,
-    ) -> Result<Option<AccountId>, Rejection> {
-        let authorize = |action| self.find_allowance_owner(context, sender, action);
+    ) -> Result<Option<Allowance>, Rejection> {
+        let authorize = |action| self.find_allowance(context, sender, action);
         action.get_free_action().map(authorize).transpose()
     }
 
@@ -110,34 +122,42 @@ impl Ledger {
         let offers = self.staking.get_ownership_offers().keys();
         let acceptances = offers.map(|account| FreeAction::AcceptOwnership { account: *account });
         let actions = [FreeAction::Vote, FreeAction::Withdraw, FreeAction::RotateKeys];
+        let profiles = self.staking.iter_profiles(context.epoch_state);
+        let profile_actions = [FreeAction::SetOperator, FreeAction::SetMetadata]
+            .into_iter()
+            .chain(profiles.map(|(account, _)| FreeAction::Operate { account: *account }))
+            .filter(|_| context.has_feature(Feature::ValidatorProfiles));
         let is_free = |action: &FreeAction| {
-            let owner = self.find_allowance_owner(context, sender, *action);
-            owner.is_ok_and(|owner| context.timestamp_ms >= self.get_free_entry_time_ms(&owner))
+            self.find_allowance(context, sender, *action).is_ok_and(|allowance| {
+                context.timestamp_ms >= self.get_free_entry_time_ms(allowance)
+            })
         };
-        actions.into_iter().chain(acceptances).filter(is_free).collect()
+        actions.into_iter().chain(acceptances).chain(profile_actions).filter(is_free).collect()
     }
 
-    fn find_allowance_owner(
+    fn find_allowance(
         &self,
         context: &ExecutionContext,
         sender: &AccountId,
         action: FreeAction,
-    ) -> Result<AccountId, Rejection> {
+    ) -> Result<Allowance, Rejection> {
         self.staking.authorize_action(context, sender, action)?;
-        Ok(match action {
+        let (owner, reserve_count) = match action {
             FreeAction::AcceptOwnership { account }
                 if !context.has_feature(Feature::NewOwnerAllowance) =>
             {
-                account
+                (account, 0)
             }
-            _ => *sender,
-        })
+            FreeAction::Operate { account } => (account, OWNER_RESERVE_COUNT),
+            _ => (*sender, 0),
+        };
+        Ok(Allowance { owner, max_entry_count: MAX_FREE_ENTRY_COUNT - reserve_count })
     }
 
-    /// Returns the chain time from which the allowance of `owner` has a free entry.
-    fn get_free_entry_time_ms(&self, owner: &AccountId) -> u64 {
-        let refill_time_ms = self.records.fees.refill_times_ms.get(owner);
-        let burst_ms = (MAX_FREE_ENTRY_COUNT - 1) * FREE_ENTRY_INTERVAL_MS;
+    /// Returns the chain time from which `allowance` has a free entry.
+    fn get_free_entry_time_ms(&self, allowance: Allowance) -> u64 {
+        let refill_time_ms = self.records.fees.refill_times_ms.get(&allowance.owner);
+        let burst_ms = (allowance.max_entry_count - 1) * FREE_ENTRY_INTERVAL_MS;
         refill_time_ms.map_or(0, |time_ms| time_ms.saturating_sub(burst_ms))
     }
 
@@ -148,8 +168,8 @@ impl Ledger {
         body: &TransactionBody,
     ) -> Result<(), Refusal> {
         let fee = context.parameters.transaction_fee;
-        if let Ok(Some(owner)) = self.authorize_free_action(context, body) {
-            let retry_at_ms = self.get_free_entry_time_ms(&owner);
+        if let Ok(Some(allowance)) = self.authorize_free_action(context, body) {
+            let retry_at_ms = self.get_free_entry_time_ms(allowance);
             let can_pay = context.has_feature(Feature::PaidFreeActions)
                 && self.accounts.get_balance(&body.sender) >= fee;
             let is_covered = fee.0 == 0 || context.timestamp_ms >= retry_at_ms || can_pay;
@@ -176,8 +196,10 @@ impl Ledger {
         let authorization = self.authorize_free_action(context, body);
         match authorization {
             _ if fee.0 == 0 => {}
-            Ok(Some(owner)) if context.timestamp_ms >= self.get_free_entry_time_ms(&owner) => {
-                self.consume_allowance(owner, context.timestamp_ms);
+            Ok(Some(allowance))
+                if context.timestamp_ms >= self.get_free_entry_time_ms(allowance) =>
+            {
+                self.consume_allowance(allowance.owner, context.timestamp_ms);
             }
             _ => {
                 self.collect_fee(&body.sender, fee).expect("the payment was checked");

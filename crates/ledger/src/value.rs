@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_staking::StakingState;
+use handoff_staking::{StakingState, read_unless_ended};
 use handoff_types::Amount;
 
 use crate::fees::Fees;
@@ -43,6 +43,7 @@ impl LedgerValue {
             requested_freeze_epoch,
             pending_changes,
             bound_signature_epoch,
+            extension,
         } = staking;
         let Records {
             fees,
@@ -63,6 +64,7 @@ impl LedgerValue {
             ))?,
             borsh::to_vec(bound_signature_epoch)?,
             borsh::to_vec(default_account_fee)?,
+            borsh::to_vec(extension)?,
         ])
     }
 }
@@ -94,6 +96,7 @@ impl BorshDeserialize for LedgerValue {
         let initial_account_count = read_unless_ended(reader)?;
         let bound_signature_epoch = read_unless_ended(reader)?;
         let default_account_fee = read_unless_ended(reader)?;
+        let extension = read_unless_ended(reader)?;
         let staking = StakingState {
             pending_set,
             governance,
@@ -104,6 +107,7 @@ impl BorshDeserialize for LedgerValue {
             requested_freeze_epoch,
             pending_changes,
             bound_signature_epoch,
+            extension,
         };
         let records = Records {
             fees,
@@ -113,13 +117,5 @@ impl BorshDeserialize for LedgerValue {
             default_account_fee,
         };
         Ok(Self { staking: Arc::new(staking), records: Arc::new(records) })
-    }
-}
-
-fn read_unless_ended<T: BorshDeserialize + Default>(reader: &mut impl Read) -> io::Result<T> {
-    let mut first_byte = [0];
-    match reader.read(&mut first_byte)? {
-        0 => Ok(T::default()),
-        _ => T::deserialize_reader(&mut first_byte.as_slice().chain(reader)),
     }
 }

@@ -110,7 +110,7 @@ const SUBQUEUE_COUNT: usize = Subqueue::PredictedRejection as usize + 1;
 
 impl Subqueue {
     fn from_stake_change(action: &Action) -> Self {
-        match action {
+        match action.get_inner_action() {
             Action::Join { .. } => Self::Join,
             Action::RotateKeys { .. } => Self::KeyRotation,
             _ => Self::StakeChange,

@@ -6,8 +6,8 @@
 
 use handoff_chain::{ExecutionContext, ProvenValidator};
 use handoff_types::{
-    AccountId, Action, Amount, Feature, FreeAction, Outcome, ProvenKeys, Rejection, Stake,
-    TransactionBody, Validator,
+    AccountId, Action, Amount, Feature, FreeAction, Metadata, Outcome, ProvenKeys, Rejection,
+    Stake, TransactionBody, Validator,
 };
 
 use crate::owners::EpochSet;
@@ -68,6 +68,17 @@ impl Staking {
             Action::Vote { proposal } => return self.cast_vote(context, *sender, proposal),
             Action::RetractVote { proposal } => {
                 return self.retract_vote(context, *sender, proposal);
+            }
+            Action::SetOperator { operator } => {
+                return Ok(self.set_operator(context, *sender, *operator));
+            }
+            Action::SetMetadata { name, contact } => {
+                let metadata = Metadata { name: name.clone(), contact: contact.clone() };
+                return Ok(self.update_profile(context, *sender, |old| old.metadata = metadata));
+            }
+            Action::Operate { account, action } => {
+                require(action.is_allowed_for_operator(), Rejection::NoEffect)?;
+                return self.execute_action(context, funds, account, action);
             }
         };
         let effective_epoch = context.epoch_state.get_effective_epoch();
@@ -134,6 +145,7 @@ impl Staking {
             displacements,
             owner_lock_ends_ms,
             pending_changes,
+            extension,
             ..
         } = self.make_state_mut();
         governance.admissions.remove(&account);
@@ -142,6 +154,7 @@ impl Staking {
         }
         if !is_returning {
             owner_lock_ends_ms.remove(&account);
+            extension.profiles.remove(&account);
         }
         let current_set = EpochSet::get_current(state);
         if owners.find_member(current_set, &account).is_none() {
@@ -223,7 +236,8 @@ impl Staking {
         self.add_release(context, Release { account, stake, effective_epoch });
     }
 
-    /// Checks that `sender` owns the validator for which it sends `action`, or has an offer of it.
+    /// Checks that `sender` owns or operates the validator for which it sends `action`, or has an
+    /// offer of it.
     pub fn authorize_action(
         &self,
         context: &ExecutionContext,
@@ -238,6 +252,13 @@ impl Staking {
                     Rejection::NoOwnershipOffer,
                 );
             }
+            (FreeAction::Operate { account }, _) => {
+                return require(self.is_operator(state, &account, sender), Rejection::NotOperator);
+            }
+            // An owner that has left can still revoke the key that votes for it.
+            (FreeAction::SetOperator | FreeAction::SetMetadata, _) => {
+                self.has_validator(state, sender)
+            }
             (FreeAction::Vote, _) => {
                 owners.find_member(EpochSet::get_current(state), sender).is_some()
             }
@@ -248,8 +269,8 @@ impl Staking {
         require(is_owner, Rejection::NotValidator)
     }
 
-    /// Whether `body` is a system action of an account that owns stake or has an offer of a validator.
-    /// An application must not refuse those, since such an account may have no balance.
+    /// Whether `body` is a system action of an account that owns stake, operates a validator or has an
+    /// offer of one. An application must not refuse those, since such an account may have no balance.
     pub fn is_owner_action(&self, context: &ExecutionContext, body: &TransactionBody) -> bool {
         let is_authorized = |action| self.authorize_action(context, &body.sender, action).is_ok();
         body.action.is_stake_change()
@@ -274,10 +295,10 @@ impl Staking {
             Action::AcceptOwnership { account } => {
                 self.get_owners().offers.get(account) != Some(sender)
             }
-            _ => {
-                !self.state.pending_set.contains_key(sender)
-                    && !self.is_in_epoch_set(context.epoch_state, sender)
+            Action::Operate { account, .. } => {
+                !self.is_operator(context.epoch_state, account, sender)
             }
+            _ => !self.has_validator(context.epoch_state, sender),
         }
     }
 }

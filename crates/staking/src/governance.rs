@@ -18,7 +18,8 @@ use crate::{Staking, StakingState, require};
 
 /// A vote expires after this much chain time.
 pub(crate) const VOTE_LIFETIME_MS: u64 = 7 * 24 * 60 * 60 * 1000;
-/// A further vote of an owner replaces its oldest. With 1,024 owners, votes take at most 9 MB.
+/// A further vote of an owner replaces its oldest. Emergency votes count separately, so that an operator
+/// cannot replace the others. With 1,024 owners, votes take at most 10 MB.
 const MAX_VOTES_PER_OWNER: usize = 8;
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -70,7 +71,7 @@ impl StakingState {
 }
 
 impl Governance {
-    fn retain_votes(&mut self, is_retained: impl Fn(&AccountId, &Vote) -> bool) {
+    pub(crate) fn retain_votes(&mut self, is_retained: impl Fn(&AccountId, &Vote) -> bool) {
         self.votes.retain(|owner, votes| {
             votes.retain(|vote| is_retained(owner, vote));
             !votes.is_empty()
@@ -124,8 +125,14 @@ impl Staking {
             vote.is_open(context) && voters.contains(voter) && !is_replaced
         });
         let votes = state.governance.votes.entry(owner).or_default();
-        if votes.len() == MAX_VOTES_PER_OWNER {
-            votes.remove(0);
+        let shares_limit = |vote: &Vote| {
+            !context.has_feature(Feature::ValidatorProfiles)
+                || vote.proposal.is_emergency() == proposal.is_emergency()
+        };
+        if votes.iter().filter(|vote| shares_limit(vote)).count() == MAX_VOTES_PER_OWNER
+            && let Some(oldest_index) = votes.iter().position(shares_limit)
+        {
+            votes.remove(oldest_index);
         }
         let expires_at_ms = context.timestamp_ms.saturating_add(VOTE_LIFETIME_MS);
         votes.push(Vote { proposal: proposal.clone(), expires_at_ms });

@@ -16,6 +16,7 @@ mod legacy;
 mod limits;
 mod module;
 mod owners;
+mod profiles;
 mod queries;
 mod releases;
 mod state;
@@ -23,9 +24,10 @@ mod state;
 pub use funds::StakeFunds;
 use handoff_types::Rejection;
 pub use module::Staking;
+pub use profiles::Profile;
 pub use queries::{GovernanceSummary, OpenProposal};
 pub use releases::{Release, Releases, Unbonding};
-pub use state::StakingState;
+pub use state::{StakingState, read_unless_ended};
 
 fn require(condition: bool, rejection: Rejection) -> Result<(), Rejection> {
     if condition { Ok(()) } else { Err(rejection) }

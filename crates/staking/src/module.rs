@@ -96,9 +96,7 @@ impl Staking {
 
     /// Whether `account` has a validator in any set, or unbonding stake.
     pub fn has_owner(&self, state: &EpochState, account: &AccountId) -> bool {
-        self.state.pending_set.contains_key(account)
-            || self.release_counts.contains_key(account)
-            || self.is_in_epoch_set(state, account)
+        self.has_validator(state, account) || self.release_counts.contains_key(account)
     }
 
     /// Returns the account to which each owner has offered its validator.

@@ -141,7 +141,7 @@ impl Staking {
     }
 
     /// The stake stays bonded, and only `new_owner` controls the validator from this transaction on.
-    /// The votes of the old key end, because a thief may have cast them.
+    /// The votes and the profile of the old key end, because a thief may have set them.
     pub(crate) fn accept_ownership(
         &mut self,
         context: &ExecutionContext,
@@ -157,6 +157,7 @@ impl Staking {
         move_value(&mut state.displacements, old_owner, new_owner);
         move_value(&mut state.governance.unreachable_counts, old_owner, new_owner);
         state.governance.votes.remove(old_owner);
+        state.extension.profiles.retain(|owner, _| owner != old_owner && *owner != new_owner);
         state.pending_changes.copy_records(old_owner, new_owner);
         state.pending_changes.record_change(context, new_owner);
         if state.pending_changes.remove_account(old_owner) {

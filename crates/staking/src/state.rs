@@ -11,6 +11,7 @@ use crate::displacement::PendingChanges;
 use crate::drops::SessionRestart;
 use crate::governance::Governance;
 use crate::owners::Owners;
+use crate::profiles::Profiles;
 
 /// An application stores this as the last field of its value, because the decoder reads to the end
 /// of the input. The fields are public for the ledger, whose encoding is older than this crate.
@@ -30,9 +31,16 @@ pub struct StakingState {
     pub pending_changes: PendingChanges,
     /// The effective epoch of a passed `require_bound_signatures` proposal.
     pub bound_signature_epoch: Option<Epoch>,
+    pub extension: StateExtension,
 }
 
-/// A later version appends its fields, and omits them while they have their defaults.
+/// The fields of protocol version 6. Only a block of that version may change them, because the
+/// encoding omits them while all have their defaults, which keeps the state roots of version 5.
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StateExtension {
+    pub profiles: Profiles,
+}
+
 impl BorshSerialize for StakingState {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self {
@@ -45,10 +53,12 @@ impl BorshSerialize for StakingState {
             requested_freeze_epoch,
             pending_changes,
             bound_signature_epoch,
+            extension,
         } = self;
         (pending_set, governance, owner_lock_ends_ms, owners, displacements).serialize(writer)?;
         (session_restart, requested_freeze_epoch, pending_changes, bound_signature_epoch)
-            .serialize(writer)
+            .serialize(writer)?;
+        if *extension == StateExtension::default() { Ok(()) } else { extension.serialize(writer) }
     }
 }
 
@@ -68,6 +78,16 @@ impl BorshDeserialize for StakingState {
             requested_freeze_epoch,
             pending_changes,
             bound_signature_epoch,
+            extension: read_unless_ended(reader)?,
         })
+    }
+}
+
+/// Decodes a field that a later version appended, or returns its default at the end of the input.
+pub fn read_unless_ended<T: BorshDeserialize + Default>(reader: &mut impl Read) -> io::Result<T> {
+    let mut first_byte = [0];
+    match reader.read(&mut first_byte)? {
+        0 => Ok(T::default()),
+        _ => T::deserialize_reader(&mut first_byte.as_slice().chain(reader)),
     }
 }

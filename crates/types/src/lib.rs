@@ -21,6 +21,7 @@ pub mod limits;
 pub mod merkle;
 mod network_clock;
 mod numbers;
+mod operator;
 mod placement;
 #[doc(hidden)]
 pub mod planted_bugs;
@@ -64,6 +65,7 @@ pub use network_clock::{
     MAX_CLOCK_DRIFT_MS, NetworkClock, SetClocks,
 };
 pub use numbers::*;
+pub use operator::Metadata;
 pub use placement::{
     LeaderPreference, Placement, PlacementError, RoundTripReport, UNKNOWN_ROUND_TRIP_MS,
 };

@@ -35,6 +35,10 @@ pub const MAX_ENTRY_BYTES: usize = MAX_TRANSACTION_BYTES + MAX_RESULT_BYTES + 33
 pub const MAX_REFERENCE_BYTES: usize = 64;
 /// Longest `host:port` address.
 pub const MAX_ADDRESS_BYTES: usize = 259;
+/// Longest name of a validator.
+pub const MAX_NAME_BYTES: usize = 64;
+/// Longest contact of a validator.
+pub const MAX_CONTACT_BYTES: usize = 128;
 /// Largest message between two nodes.
 pub const MAX_MESSAGE_BYTES: usize = 24 << 20;
 /// Most key sets in a keyring, and so most identities on one connection.

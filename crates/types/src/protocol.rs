@@ -108,6 +108,8 @@ define_features! {
     V6 {
         /// A transaction can carry opaque bytes for the application, and its entry the application's result.
         ApplicationTransactions,
+        /// A validator can have an operator key and metadata, and its emergency votes have their own limit.
+        ValidatorProfiles,
     }
 }
 

@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::application::hex_bytes;
 use crate::limited::{read_bytes, read_string};
 use crate::limits::{
-    MAX_ADDRESS_BYTES, MAX_APPLICATION_BYTES, MAX_APPLICATION_WORK, MAX_EXPIRY_TIME_MS,
-    MAX_PROPOSAL_ACCOUNTS, MAX_REFERENCE_BYTES,
+    MAX_ADDRESS_BYTES, MAX_APPLICATION_BYTES, MAX_APPLICATION_WORK, MAX_CONTACT_BYTES,
+    MAX_EXPIRY_TIME_MS, MAX_NAME_BYTES, MAX_PROPOSAL_ACCOUNTS, MAX_REFERENCE_BYTES,
 };
+use crate::operator::{check_metadata, read_operator_action};
 use crate::{
     Amount, ApplicationResult, ChainId, Domain, Epoch, Feature, Nonce, Position, Proposal,
     ProtocolVersion, ProvenKeys, SigningDomain, Stake, encode, get_encoded_size, is_valid_address,
@@ -40,7 +41,7 @@ impl TransactionId {
 }
 
 /// What a transaction does. All but `Transfer` and `Application` are system actions, which a
-/// validator's owner sends.
+/// validator's owner sends, or its operator inside an `Operate`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
@@ -100,6 +101,30 @@ pub enum Action {
         #[cfg_attr(feature = "schema", schema(value_type = String))]
         data: Arc<[u8]>,
     },
+    /// Names the key that may send `operate` for the sender's validator, or revokes it with `null`. The
+    /// validator's emergency votes end with its previous operator.
+    SetOperator {
+        operator: Option<AccountId>,
+    },
+    /// Replaces the name and the contact of the sender's validator. Neither may contain a control
+    /// character.
+    SetMetadata {
+        /// At most 64 bytes.
+        #[borsh(deserialize_with = "read_string::<MAX_NAME_BYTES>")]
+        name: String,
+        /// At most 128 bytes.
+        #[borsh(deserialize_with = "read_string::<MAX_CONTACT_BYTES>")]
+        contact: String,
+    },
+    /// Executes `action` for the validator of the owner `account`, whose operator is the sender.
+    Operate {
+        account: AccountId,
+        /// A rotation, an address, metadata, or a vote or its retraction for `drop`, `remove` or
+        /// `freeze_now`.
+        #[borsh(deserialize_with = "read_operator_action")]
+        #[cfg_attr(feature = "schema", schema(no_recursion))]
+        action: Box<Action>,
+    },
 }
 
 impl Action {
@@ -107,6 +132,9 @@ impl Action {
     pub fn get_first_version(&self) -> ProtocolVersion {
         match self {
             Self::Application { .. } => Feature::ApplicationTransactions.get_first_version(),
+            Self::SetOperator { .. } | Self::SetMetadata { .. } | Self::Operate { .. } => {
+                Feature::ValidatorProfiles.get_first_version()
+            }
             _ => ProtocolVersion::V1,
         }
     }
@@ -117,7 +145,7 @@ impl Action {
     }
 
     pub fn has_key_proof(&self) -> bool {
-        matches!(self, Self::Join { .. } | Self::RotateKeys { .. })
+        matches!(self.get_inner_action(), Self::Join { .. } | Self::RotateKeys { .. })
     }
 
     /// Whether a validator's owner pays no fee for this action, so that no fee and no empty balance
@@ -134,7 +162,41 @@ impl Action {
             Self::AcceptOwnership { account } => {
                 Some(FreeAction::AcceptOwnership { account: *account })
             }
+            Self::SetOperator { .. } => Some(FreeAction::SetOperator),
+            Self::SetMetadata { .. } => Some(FreeAction::SetMetadata),
+            Self::Operate { account, .. } => Some(FreeAction::Operate { account: *account }),
             _ => None,
+        }
+    }
+
+    fn check_form(&self) -> Result<(), TransactionError> {
+        match self {
+            Self::Transfer { amount: Amount(0), .. } => Err(TransactionError::ZeroAmount),
+            Self::Transfer { reference, .. } if reference.len() > MAX_REFERENCE_BYTES => {
+                Err(TransactionError::Reference(reference.len()))
+            }
+            Self::Join { address, .. } | Self::SetAddress { address }
+                if !is_valid_address(address) =>
+            {
+                Err(TransactionError::Address)
+            }
+            Self::SetOwner { owner } if owner.has_small_order() => {
+                Err(TransactionError::SmallOrderOwner)
+            }
+            Self::Vote { proposal } | Self::RetractVote { proposal } => proposal.check_form(),
+            Self::Application { data, .. } if data.len() > MAX_APPLICATION_BYTES => {
+                Err(TransactionError::ApplicationData(data.len()))
+            }
+            Self::Application { work, .. } if *work > MAX_APPLICATION_WORK => {
+                Err(TransactionError::Work(*work))
+            }
+            Self::SetOperator { operator: Some(operator) } if operator.has_small_order() => {
+                Err(TransactionError::SmallOrderOperator)
+            }
+            Self::SetMetadata { name, contact } => check_metadata(name, contact),
+            Self::Operate { action, .. } if action.is_allowed_for_operator() => action.check_form(),
+            Self::Operate { .. } => Err(TransactionError::OwnerOnlyAction),
+            _ => Ok(()),
         }
     }
 }
@@ -149,6 +211,12 @@ pub enum FreeAction {
     Withdraw,
     RotateKeys,
     AcceptOwnership {
+        account: AccountId,
+    },
+    SetOperator,
+    SetMetadata,
+    /// Any action of the operator of the validator that `account` owns.
+    Operate {
         account: AccountId,
     },
 }
@@ -191,28 +259,7 @@ impl TransactionBody {
         if self.sender.has_small_order() {
             return Err(TransactionError::SmallOrderSender);
         }
-        match &self.action {
-            Action::Transfer { amount: Amount(0), .. } => Err(TransactionError::ZeroAmount),
-            Action::Transfer { reference, .. } if reference.len() > MAX_REFERENCE_BYTES => {
-                Err(TransactionError::Reference(reference.len()))
-            }
-            Action::Join { address, .. } | Action::SetAddress { address }
-                if !is_valid_address(address) =>
-            {
-                Err(TransactionError::Address)
-            }
-            Action::SetOwner { owner } if owner.has_small_order() => {
-                Err(TransactionError::SmallOrderOwner)
-            }
-            Action::Vote { proposal } | Action::RetractVote { proposal } => proposal.check_form(),
-            Action::Application { data, .. } if data.len() > MAX_APPLICATION_BYTES => {
-                Err(TransactionError::ApplicationData(data.len()))
-            }
-            Action::Application { work, .. } if *work > MAX_APPLICATION_WORK => {
-                Err(TransactionError::Work(*work))
-            }
-            _ => Ok(()),
-        }
+        self.action.check_form()
     }
 
     /// `key` must be the key of `sender`. A [`Genesis`](crate::Genesis) as `domain` gives a bound
@@ -257,6 +304,17 @@ pub enum TransactionError {
     ApplicationData(usize),
     #[error("work is {0}, above the limit of {MAX_APPLICATION_WORK}")]
     Work(u32),
+    #[error("operator is a key of small order, which cannot send transactions")]
+    SmallOrderOperator,
+    #[error("{field} has {actual} bytes, above the limit of {limit}")]
+    MetadataLength { field: &'static str, actual: usize, limit: usize },
+    #[error("{field} contains U+{code_point:04X}, expected no control character")]
+    MetadataCharacter { field: &'static str, code_point: u32 },
+    #[error(
+        "this action needs the owner key: an operator key can only rotate keys, set the address or \
+         the metadata, and vote for drop, remove or freeze_now"
+    )]
+    OwnerOnlyAction,
 }
 
 impl Transaction {
@@ -476,11 +534,16 @@ pub enum Rejection {
          had until a freeze includes it"
     )]
     DisplacementPending,
+    #[error(
+        "the sender is not the operator of that account's validator; its owner first runs \
+         `handoff validator set-operator`"
+    )]
+    NotOperator,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Outcome {
-    /// A success without a further result: that of a transfer, or of an offer of ownership.
+    /// A success without a further result: that of a transfer, an offer of ownership, an operator or metadata.
     Transferred,
     StakeChanged {
         effective_epoch: Epoch,

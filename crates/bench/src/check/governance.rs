@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use handoff_types::{AccountId, Epoch, LogEntry, Parameters, Proposal, Stake, Validator};
+use handoff_types::{AccountId, Epoch, Feature, LogEntry, Parameters, Proposal, Stake};
+
+use crate::history::EpochRecord;
 
 const VOTE_LIFETIME_MS: u64 = 7 * 24 * 60 * 60 * 1000;
 const MAX_VOTES_PER_OWNER: usize = 8;
@@ -16,6 +18,8 @@ pub(super) struct GovernanceModel {
     pub owner_lock_ends_ms: BTreeMap<AccountId, u64>,
     /// The account to which each owner has offered its validator.
     pub ownership_offers: BTreeMap<AccountId, AccountId>,
+    /// The operator key that each owner has named.
+    pub operators: BTreeMap<AccountId, AccountId>,
     /// The effective epoch, the old owner and the new owner of each owner change, oldest first.
     owner_changes: Vec<(Epoch, AccountId, AccountId)>,
     /// The epoch and the timestamp of the latest vote that passed a `freeze_now` proposal.
@@ -31,6 +35,7 @@ impl GovernanceModel {
             admissions: BTreeMap::new(),
             owner_lock_ends_ms: BTreeMap::new(),
             ownership_offers: BTreeMap::new(),
+            operators: BTreeMap::new(),
             owner_changes: Vec::new(),
             freeze_request: None,
         }
@@ -62,7 +67,16 @@ impl GovernanceModel {
         self.owner_lock_ends_ms.insert(new_owner, entry.timestamp_ms + VOTE_LIFETIME_MS);
         self.owner_changes.push((effective_epoch, old_owner, new_owner));
         self.votes.retain(|vote| vote.0 != old_owner);
+        self.operators.retain(|owner, _| ![old_owner, new_owner].contains(owner));
         Some(())
+    }
+
+    /// The emergency votes of `owner` end with its previous operator.
+    pub fn set_operator(&mut self, owner: AccountId, operator: Option<AccountId>) {
+        if self.operators.remove(&owner).is_some_and(|previous| Some(previous) != operator) {
+            self.votes.retain(|vote| vote.0 != owner || !vote.1.is_emergency());
+        }
+        self.operators.extend(operator.map(|operator| (owner, operator)));
     }
 
     pub fn schedule_parameters(&mut self, epoch: Epoch, parameters: Parameters) {
@@ -74,15 +88,15 @@ impl GovernanceModel {
         self.votes.extract_if(.., |vote| vote.0 == *owner && vote.1 == *proposal).count() > 0
     }
 
-    /// Records the vote in `entry`, and returns whether it passes `proposal` in `validators`.
+    /// Records the vote in `entry`, and returns whether it passes `proposal` in the epoch of `record`.
     pub fn add_vote(
         &mut self,
         entry: &LogEntry,
         proposal: &Proposal,
-        validators: &[Validator],
+        record: &EpochRecord,
     ) -> bool {
         let owner = entry.transaction.body.sender;
-        let stakes: BTreeMap<_, _> = (validators.iter())
+        let stakes: BTreeMap<_, _> = (record.validators.iter())
             .map(|member| (self.get_owner(entry.epoch, member.account), u128::from(member.stake.0)))
             .collect();
         let find_stake = |owner: &AccountId| stakes.get(owner);
@@ -92,8 +106,12 @@ impl GovernanceModel {
                 && entry.timestamp_ms < timestamp_ms + VOTE_LIFETIME_MS
                 && !matches!(proposal, Proposal::Drop { epoch, .. } if *epoch <= entry.epoch)
         });
+        let has_two_limits = record.protocol_version.has_feature(Feature::ValidatorProfiles);
+        let shares_limit = |(voter, other, _): &(AccountId, Proposal, u64)| {
+            *voter == owner && (!has_two_limits || other.is_emergency() == proposal.is_emergency())
+        };
         let own_indices: Vec<_> =
-            (0..self.votes.len()).filter(|index| self.votes[*index].0 == owner).collect();
+            (0..self.votes.len()).filter(|index| shares_limit(&self.votes[*index])).collect();
         if own_indices.len() == MAX_VOTES_PER_OWNER {
             self.votes.remove(own_indices[0]);
         }

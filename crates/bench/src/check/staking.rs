@@ -102,6 +102,10 @@ impl<'a> StakingChecker<'a> {
             Action::AcceptOwnership { .. } => {
                 entry.outcome != Outcome::Rejected(Rejection::NoOwnershipOffer)
             }
+            Action::SetOperator { .. } | Action::SetMetadata { .. } => {
+                self.has_validator(entry.epoch, &body.sender)
+            }
+            Action::Operate { account, .. } => self.is_operator(entry, &account),
             _ => false,
         };
         let parameters = self.governance.get_parameters(entry.epoch);
@@ -118,6 +122,20 @@ impl<'a> StakingChecker<'a> {
     fn find_frozen_account(&self, epoch: Epoch, owner: &AccountId) -> Option<AccountId> {
         let mut accounts = self.frozen_members.as_ref()?.keys().copied();
         accounts.find(|account| self.governance.get_owner(epoch.next(), *account) == *owner)
+    }
+
+    /// Whether `owner` has a validator in the pending set, or in the set of `epoch` or one next to it.
+    fn has_validator(&self, epoch: Epoch, owner: &AccountId) -> bool {
+        let epochs = [Epoch(epoch.0.saturating_sub(1)), epoch];
+        self.members.contains_key(owner)
+            || epochs.iter().any(|epoch| self.find_current(*epoch, owner).is_some())
+            || self.find_frozen_account(epoch, owner).is_some()
+    }
+
+    /// Whether the sender of `entry` operates the validator of `owner`.
+    fn is_operator(&self, entry: &LogEntry, owner: &AccountId) -> bool {
+        self.governance.operators.get(owner) == Some(&entry.transaction.body.sender)
+            && self.has_validator(entry.epoch, owner)
     }
 
     /// Whether the sender of `entry` has a validator in the next epoch's set, frozen or not.
@@ -159,6 +177,21 @@ impl<'a> StakingChecker<'a> {
         if !entry.transaction.body.action.is_stake_change() {
             return;
         }
+        let mut entry = entry.clone();
+        if let Action::Operate { account, action } = entry.transaction.body.action.clone() {
+            let is_operator = self.is_operator(&entry, &account);
+            require!(
+                findings,
+                P4,
+                is_operator != (outcome == Outcome::Rejected(Rejection::NotOperator)),
+                "position {position} has outcome {outcome:?}, but is_operator is {is_operator}"
+            );
+            if !is_operator {
+                return;
+            }
+            (entry.transaction.body.sender, entry.transaction.body.action) = (account, *action);
+        }
+        let entry = &entry;
         let effective_epoch = if is_frozen { epoch.next().next() } else { epoch.next() };
         if let Outcome::Rejected(rejection) = outcome {
             return require!(
@@ -204,6 +237,9 @@ impl<'a> StakingChecker<'a> {
                 self.find_current(entry.epoch, sender).is_none()
             }
             (Rejection::NotValidator, Action::Withdraw { .. }) => !self.can_withdraw(entry),
+            (Rejection::NotValidator, Action::SetOperator { .. } | Action::SetMetadata { .. }) => {
+                !self.has_validator(entry.epoch, sender)
+            }
             (Rejection::NotValidator, _) => !is_member,
             (Rejection::TooManyValidators, Action::Join { .. }) => {
                 member_count >= max_validators.into()
@@ -310,7 +346,7 @@ impl<'a> StakingChecker<'a> {
             }
             Action::Vote { proposal } => {
                 self.find_current(entry.epoch, &account)?;
-                if !self.governance.add_vote(entry, &proposal, &record.validators) {
+                if !self.governance.add_vote(entry, &proposal, record) {
                     return Some(Outcome::VoteRecorded);
                 }
                 let effective_epoch =
@@ -323,7 +359,16 @@ impl<'a> StakingChecker<'a> {
                     .remove_vote(&account, &proposal)
                     .then_some(Outcome::VoteRecorded);
             }
-            Action::Transfer { .. } | Action::Application { .. } => return None,
+            Action::SetOperator { operator } => {
+                self.governance.set_operator(account, operator);
+                return self.has_validator(entry.epoch, &account).then_some(Outcome::Transferred);
+            }
+            Action::SetMetadata { .. } => {
+                return self.has_validator(entry.epoch, &account).then_some(Outcome::Transferred);
+            }
+            Action::Transfer { .. } | Action::Application { .. } | Action::Operate { .. } => {
+                return None;
+            }
         }
         Some(Outcome::StakeChanged { effective_epoch })
     }
@@ -334,10 +379,8 @@ impl<'a> StakingChecker<'a> {
         member: Validator,
         effective_epoch: Epoch,
     ) -> Option<Outcome> {
-        let epochs = [Epoch(entry.epoch.0.saturating_sub(1)), entry.epoch];
-        if epochs.iter().all(|epoch| self.find_current(*epoch, &member.account).is_none())
-            && self.find_frozen_account(entry.epoch, &member.account).is_none()
-        {
+        if !self.has_validator(entry.epoch, &member.account) {
+            self.governance.operators.remove(&member.account);
             self.governance.owner_lock_ends_ms.remove(&member.account);
         }
         let approved_stake = self.governance.admissions.remove(&member.account);
