@@ -17,6 +17,6 @@ export function identifyContract(bytecode: Hex, source: string): ContractKind {
   throw new FatalError(
     EXIT_USAGE,
     `${source} is not a light client of release 0.5.0 or later. An earlier one can accept two ` +
-      "histories and never halt: deploy the output of `npm run artifact`, as in docs/integrators/bridges.md",
+      "histories and never halt: deploy the output of `npm run artifact`, as in docs/integrators/relayer.md",
   );
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env node
-/** The command line. `docs/integrators/bridges.md` describes it. */
+/** The command line. `docs/integrators/relayer.md` describes it. */
 
 import { readFileSync, statSync } from "node:fs";
 import { parseArgs } from "node:util";

@@ -1,4 +1,4 @@
-/** A wallet and light client for `handoff` chains. `docs/integrators/bridges.md` shows how to use it. */
+/** A wallet and light client for `handoff` chains. `docs/integrators/sdks.md` shows how to use it. */
 
 export * from "./account.js";
 export * from "./balance.js";
