@@ -56,7 +56,10 @@ fn run_random_faults(
     has_upgrade: bool,
 ) -> Result<Report, Violation> {
     let mut randomness = Randomness::from_seed(seed).fork();
-    let config = sample_config(seed, validator_count, &mut randomness);
+    let mut config = sample_config(seed, validator_count, &mut randomness);
+    if has_upgrade {
+        config.protocol_version = OLD_VERSION;
+    }
     tracing::info!(?config, "starting");
     let mut campaign = Campaign {
         simulation: Simulation::new(config)?,
@@ -153,6 +156,7 @@ fn sample_config(seed: u64, validator_count: Option<usize>, randomness: &mut Ran
         avoids_opening_balances: false,
         max_backlog_bytes: handoff_engine::MAX_BACKLOG_BYTES,
         seed,
+        protocol_version: NEW_VERSION,
         has_stake_limits: randomness.sample_chance(85),
         transaction_fee: Amount(randomness.sample_choice([0, 3])),
         chain: ChainConfig {

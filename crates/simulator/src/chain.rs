@@ -49,9 +49,10 @@ pub fn format_address(owner: usize) -> String {
 
 impl Chain {
     pub fn get_shared(config: &Config) -> Arc<Self> {
-        static CHAINS: Mutex<BTreeMap<(ChainConfig, bool, Amount), Arc<Chain>>> =
-            Mutex::new(BTreeMap::new());
-        let key = (config.chain.clone(), config.has_stake_limits, config.transaction_fee);
+        type Key = (ChainConfig, bool, Amount, ProtocolVersion);
+        static CHAINS: Mutex<BTreeMap<Key, Arc<Chain>>> = Mutex::new(BTreeMap::new());
+        let Config { has_stake_limits, transaction_fee, protocol_version, .. } = *config;
+        let key = (config.chain.clone(), has_stake_limits, transaction_fee, protocol_version);
         let cached = CHAINS.lock().get(&key).cloned();
         cached.unwrap_or_else(|| {
             let chain = Arc::new(Self::run_ceremony(config));
@@ -61,7 +62,9 @@ impl Chain {
     }
 
     fn run_ceremony(config: &Config) -> Self {
-        let Config { chain: ref config, has_stake_limits, transaction_fee, .. } = *config;
+        let Config {
+            chain: ref config, has_stake_limits, transaction_fee, protocol_version, ..
+        } = *config;
         let randomness = &mut Randomness::from_seed(0);
         let config_hash = hash_parts(&[format!("{config:?}").as_bytes()]);
         let chain_name = config.name.clone().unwrap_or(format!("simulation-{config_hash}"));
@@ -80,7 +83,9 @@ impl Chain {
         };
         let spec = GenesisSpec {
             format_version: GENESIS_FORMAT_VERSION,
-            protocol_version: None,
+            // The genesis files of releases up to 0.5.0 name no version.
+            protocol_version: Some(protocol_version)
+                .filter(|version| *version > ProtocolVersion::V5),
             application: None,
             chain_name,
             created_at_ms: GENESIS_TIME_MS,

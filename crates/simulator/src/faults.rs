@@ -134,7 +134,8 @@ impl Simulation {
     pub(crate) fn add_node(&mut self, owner: usize) -> Result<NodeIndex, Violation> {
         let node = self.nodes.len();
         let disk = create_initialized_disk(self.config.segment_bytes);
-        let (keys, versions) = (derive_keys(owner, 0), VersionRange::ending_at(crate::OLD_VERSION));
+        let (keys, versions) =
+            (derive_keys(owner, 0), VersionRange::ending_at(self.config.protocol_version));
         self.network.endpoints.push(Endpoint {
             peer: Peer::new([keys.public.identity_key]),
             is_seed: node == 0 || node >= self.config.chain.stakes.len(),

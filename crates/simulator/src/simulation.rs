@@ -38,6 +38,8 @@ pub struct Config {
     pub has_stake_limits: bool,
     /// The genesis parameter.
     pub transaction_fee: Amount,
+    /// The version of epoch 0, and the newest one of the program with which each node starts.
+    pub protocol_version: ProtocolVersion,
     /// The largest one-way delay between two nodes, without faults.
     pub max_latency: Duration,
     /// If this is set, it replaces `max_latency`.
@@ -67,6 +69,7 @@ impl Config {
             seed,
             has_stake_limits: true,
             transaction_fee: Amount(0),
+            protocol_version: crate::NEW_VERSION,
             chain: ChainConfig {
                 stakes,
                 epoch_duration_ms: 1500,
@@ -255,7 +258,7 @@ impl Simulation {
         let (model, mut counts) = (self.get_model(), self.counts.clone());
         counts.insert("blocks", model.get_height().0);
         counts.insert("handoffs", model.get_epoch().0);
-        let is_activated = model.get_current().versions.active > crate::OLD_VERSION;
+        let is_activated = model.get_current().versions.active > self.config.protocol_version;
         counts.extend(is_activated.then_some(("activations", 1)));
         counts.insert("log entries", model.log.len() as u64);
         counts.insert("checkpoints", self.checker.count_checkpoints() as u64);

@@ -1,7 +1,6 @@
 //! Nodes that run the programs of two consecutive protocol versions.
 //!
-//! Every node starts with the older program. The newer one may have a version that this build does not
-//! define, and then differs only in the versions that it speaks.
+//! If [`crate::Config::protocol_version`] is [`OLD_VERSION`], every node starts with the older program.
 
 use std::time::Duration;
 

@@ -24,6 +24,7 @@ fn start_mixed_network(
     upgraded_count: usize,
 ) -> Result<Simulation, Violation> {
     let mut config = Config::new(seed, vec![100; count]);
+    config.protocol_version = OLD_VERSION;
     (config.chain.epoch_duration_ms, config.chain.block_interval_ms) = (4000, 25);
     (config.chain.leader_term_rounds, config.has_stake_limits) = (40, false);
     let mut simulation = Simulation::new(config)?;
@@ -267,6 +268,7 @@ fn a_restarted_session_selects_the_version_for_its_own_set() -> Outcome {
 /// `outdated_nodes`, all others upgrade.
 fn measure_handoff(outdated_nodes: &[NodeIndex]) -> Result<(LatencySummary, NodeIndex), Violation> {
     let mut config = Config::with_default_parameters(0, vec![100; 12]);
+    config.protocol_version = OLD_VERSION;
     (config.chain.epoch_duration_ms, config.regions) = (4500, Some(Regions::load_benchmark()));
     let mut simulation = Simulation::new(config)?;
     let mut nodes = list_nodes(&simulation);
