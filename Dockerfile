@@ -1,4 +1,4 @@
-# Build with `docker build --tag handoff .`. "Containers" in docs/operators/operations.md shows its use.
+# Build with `docker build --tag handoff .`. docs/operators/production.md#containers shows its use.
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./

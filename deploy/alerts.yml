@@ -28,14 +28,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The stopped chain waits for `handoff confirm-intact` on this node
-          runbook: docs/operators/runbook.md#after-a-power-loss
+          runbook: docs/operators/restarts.md#after-a-power-loss
       - alert: HandoffWitnessUnwritable
         expr: handoff_has_witness_error == 1 and handoff_is_validator == 1
         for: 10m
         labels: { severity: warning }
         annotations:
           summary: The validator has no witness, so a restart of a stopped chain needs its operator
-          runbook: docs/operators/operations.md#witnesses
+          runbook: docs/operators/restarts.md#witnesses
       - alert: HandoffMissingStake
         expr: max without (instance) (handoff_missing_stake_ratio) >= 1 / 6
         for: 1m
@@ -91,7 +91,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: An archive or a store does not confirm old entries, so the node keeps them and its disk fills
-          runbook: docs/operators/operations.md#retention
+          runbook: docs/operators/retention.md
       - alert: HandoffStoreFailing
         expr: handoff_store_has_error == 1
         for: 10m
@@ -112,7 +112,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Neither the node nor its peers hold {{ $value }} log entries
-          runbook: docs/operators/operations.md#retention
+          runbook: docs/operators/retention.md
       - alert: HandoffNodeNotCurrent
         expr: handoff_is_ready == 0
         for: 2m
@@ -139,14 +139,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The signer has given its lease to another node
-          runbook: docs/operators/runbook.md#replace-a-validators-machine
+          runbook: docs/operators/validator.md#replace-a-validators-machine
       - alert: HandoffStandbyMissing
         expr: handoff_signer_standby_nodes == 0 and max_over_time(handoff_signer_standby_nodes[1d]) > 0
         for: 10m
         labels: { severity: warning }
         annotations:
           summary: The signer had a standby within the last day, and none follows the chain now
-          runbook: docs/operators/keys.md#standby-nodes
+          runbook: docs/operators/remote-signer.md#standby-nodes
       - alert: HandoffConflictingVotes
         expr: increase(handoff_conflicting_votes_total[2h]) > 0
         labels: { severity: critical }
@@ -159,21 +159,21 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The node's clock, the majority's clocks or chain time is far from network time
-          runbook: docs/operators/runbook.md#clock-fault
+          runbook: docs/operators/clocks.md
       - alert: HandoffClockUnsynchronized
         expr: handoff_is_validator == 1 and handoff_is_current == 1 and handoff_is_clock_synchronized == 0
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: No majority of the stake has confirmed this validator's time
-          runbook: docs/operators/runbook.md#clock-fault
+          runbook: docs/operators/clocks.md
       - alert: HandoffValidatorNotVoting
         expr: handoff_is_validator == 1 and handoff_is_recovered == 0
         for: 2m
         labels: { severity: critical }
         annotations:
           summary: The validator has not finished its recovery
-          runbook: docs/operators/runbook.md#lost-or-restored-disk
+          runbook: docs/operators/restarts.md#lost-or-restored-disk
       - alert: HandoffLate
         expr: max without (instance) (handoff_delay_seconds) > 60
         labels: { severity: warning }
@@ -215,27 +215,27 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The chain has activated a protocol version that the node lacks, so it neither serves nor votes
-          runbook: docs/operators/runbook.md#upgrade-a-running-chain
+          runbook: docs/operators/upgrades.md#upgrade-a-running-chain
       - alert: HandoffUpgradeNeeded
         expr: handoff_upgraded_stake_ratio and handoff_needs_upgrade == 1
         for: 1m
         labels: { severity: warning }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the stake has a protocol version that the node or its signer lacks, and it activates at 5/6"
-          runbook: docs/operators/runbook.md#upgrade-a-running-chain
+          runbook: docs/operators/upgrades.md#upgrade-a-running-chain
       - alert: HandoffValidatorNotUpgraded
         expr: max without (instance) (handoff_outdated_validator_stake and ignoring (account, address) handoff_upgraded_stake_ratio > 2 / 3)
         for: 10m
         labels: { severity: warning }
         annotations:
           summary: Validator {{ $labels.account }} at {{ $labels.address }}, with stake {{ printf "%.0f" $value }}, has not upgraded
-          runbook: docs/operators/runbook.md#upgrade-a-running-chain
+          runbook: docs/operators/upgrades.md#upgrade-a-running-chain
       - alert: HandoffTrustExpired
         expr: handoff_is_trust_expired == 1
         labels: { severity: critical }
         annotations:
           summary: The node needs --trusted-hash
-          runbook: docs/operators/runbook.md#expired-trusting-period
+          runbook: docs/operators/restarts.md#expired-trusting-period
       - alert: HandoffSlowCommits
         expr: histogram_quantile(0.99, rate(handoff_commit_latency_seconds_bucket[5m])) > 2
         for: 5m

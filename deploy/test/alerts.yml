@@ -161,14 +161,14 @@ tests:
           - exp_labels: { severity: warning, instance: a }
             exp_annotations:
               summary: The validator has no witness, so a restart of a stopped chain needs its operator
-              runbook: docs/operators/operations.md#witnesses
+              runbook: docs/operators/restarts.md#witnesses
       - eval_time: 16m
         alertname: HandoffConfirmationNeeded
         exp_alerts:
           - exp_labels: { severity: critical, instance: a }
             exp_annotations:
               summary: The stopped chain waits for `handoff confirm-intact` on this node
-              runbook: docs/operators/runbook.md#after-a-power-loss
+              runbook: docs/operators/restarts.md#after-a-power-loss
 
   - name: A validator and an observer have no confirmed time
     interval: 1m
@@ -187,7 +187,7 @@ tests:
           - exp_labels: { severity: warning, instance: a }
             exp_annotations:
               summary: No majority of the stake has confirmed this validator's time
-              runbook: docs/operators/runbook.md#clock-fault
+              runbook: docs/operators/clocks.md
 
   - name: Memory grows toward its limit, and the address is unreachable
     interval: 1m
@@ -234,7 +234,7 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: The signer has given its lease to another node
-              runbook: docs/operators/runbook.md#replace-a-validators-machine
+              runbook: docs/operators/validator.md#replace-a-validators-machine
       - { eval_time: 15m, alertname: HandoffStandbyMissing }
       - eval_time: 25m
         alertname: HandoffStandbyMissing
@@ -242,7 +242,7 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: The signer had a standby within the last day, and none follows the chain now
-              runbook: docs/operators/keys.md#standby-nodes
+              runbook: docs/operators/remote-signer.md#standby-nodes
 
   - name: Half of the stake upgrades, then three quarters, and the version activates
     interval: 1m
@@ -262,7 +262,7 @@ tests:
           - exp_labels: { severity: warning, instance: a }
             exp_annotations:
               summary: 50% of the stake has a protocol version that the node or its signer lacks, and it activates at 5/6
-              runbook: docs/operators/runbook.md#upgrade-a-running-chain
+              runbook: docs/operators/upgrades.md#upgrade-a-running-chain
       - { eval_time: 19m, alertname: HandoffValidatorNotUpgraded }
       - eval_time: 35m
         alertname: HandoffValidatorNotUpgraded
@@ -270,7 +270,7 @@ tests:
           - exp_labels: { severity: warning, account: aa, address: "host:7400" }
             exp_annotations:
               summary: Validator aa at host:7400, with stake 1000, has not upgraded
-              runbook: docs/operators/runbook.md#upgrade-a-running-chain
+              runbook: docs/operators/upgrades.md#upgrade-a-running-chain
       - { eval_time: 39m, alertname: HandoffProgramOutdated }
       - eval_time: 41m
         alertname: HandoffProgramOutdated
@@ -278,4 +278,4 @@ tests:
           - exp_labels: { severity: critical, instance: a }
             exp_annotations:
               summary: The chain has activated a protocol version that the node lacks, so it neither serves nor votes
-              runbook: docs/operators/runbook.md#upgrade-a-running-chain
+              runbook: docs/operators/upgrades.md#upgrade-a-running-chain

@@ -41,7 +41,7 @@ set. It could also have counted them as the wrong validators. A snapshot clears 
 
 The next campaign had one failure, seed 10651254 at `4a8be64`: four nodes lacked the same 1,585 entries for good. The fifth was the one that prunes to 20
 entries. The campaign had wiped the other four within 0.9 s, and none of them had yet restored a burst of transfers. No copy was left, which
-[the manual](../../docs/operators/operations.md#retention) names as the condition for a loss. Beside a pruning node, the campaign now keeps one disk that has the whole log.
+[the manual](../../docs/operators/retention.md) names as the condition for a loss. Beside a pruning node, the campaign now keeps one disk that has the whole log.
 
 ## Left as it is
 

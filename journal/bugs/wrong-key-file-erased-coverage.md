@@ -13,7 +13,7 @@ so the old machine of a key that moved under 0.3.0 needs `--restored` once.
 **Cost.** That node logs the missing key and exits, instead of serving a status. An operator whose key has moved, and who gives up after the refusal, keeps a record that covers it, like one who never tried.
 
 **State.** The bug is open for any other key file, and for a retired key whose sets the node lacks or that had another owner. A node with a new key in a validator's directory must start and report the missing key,
-and that is also how the old machine of a moved key continues. `config check` reads no journal, so it accepts the outdated file. [The runbook](../../docs/operators/runbook.md#lost-or-stolen-node-key) says how to check a backup.
+and that is also how the old machine of a moved key continues. `config check` reads no journal, so it accepts the outdated file. [The runbook](../../docs/operators/lost-keys.md#lost-or-stolen-node-key) says how to check a backup.
 
 **Reverted attempt.** `212234e` kept a key that is absent at the start covered until that run recovered, and the tester's script passed. But if a key signed on another machine and then returned,
 such a run no longer revealed that the record was old, and the key could resume from it. That weakens a condition for resuming in exchange for liveness.

@@ -2,7 +2,7 @@
 
 **Problem.** Every earlier run had an MTU of 60,000, at which a block is one packet. The target is a p99 of at most 1.1 and 1.3 times that without loss, at 0.1% and 1% of loss.
 
-**Method.** [`packet_loss.py`](../../docs/operators/benchmarking.md#packet-loss-on-one-machine) ran 25 validators and two spares in five regions, at 4,000 transfers/s with two handoffs and one join and leave in each.
+**Method.** [`packet_loss.py`](../../docs/operators/distributed-benchmarks.md#packet-loss-on-one-machine) ran 25 validators and two spares in five regions, at 4,000 transfers/s with two handoffs and one join and leave in each.
 The kernel has no `netem`, so a forwarder in user space connects TUN devices. The data was in memory. The machine had a load average of about 100 from compilers, and the run a higher scheduling weight.
 The forwarder still delivered 0.4 to 1% of the packets more than 20 ms late, so **the p99s are noisy**. The new program is a development build, and the old one a release build.
 

@@ -1,4 +1,4 @@
-//! The scenario file. `docs/operators/benchmarking.md` describes each key.
+//! The scenario file. `docs/operators/scenarios.md` describes each key.
 
 use std::path::Path;
 use std::time::Duration;

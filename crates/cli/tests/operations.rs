@@ -1,4 +1,4 @@
-//! Runs the `sh` blocks of `docs/operators/operations.md` as written, against real processes.
+//! Runs the `sh` blocks of `docs/operators/launch.md` as written, against real processes.
 #![cfg(test)]
 
 use std::fs::{self, File};
@@ -145,7 +145,7 @@ fn assert_exit_code(directory: &Path, arguments: &str, expected: i32, expected_t
 
 #[test]
 fn documented_commands_run_a_network_from_ceremony_to_receipt() {
-    let manual = read_repository_file("docs/operators/operations.md");
+    let manual = read_repository_file("docs/operators/launch.md");
     let mut blocks = list_blocks(&manual);
     blocks.insert(blocks.len() - 1, LIVE_CHECKS);
     let directory = TestDirectory::create().unwrap();
@@ -210,7 +210,7 @@ fn documented_commands_run_a_network_from_ceremony_to_receipt() {
 
 #[test]
 fn runbook_resolves_a_late_handoff_a_restored_disk_and_a_lost_disk() {
-    let manual = read_repository_file("docs/operators/operations.md");
+    let manual = read_repository_file("docs/operators/launch.md");
     let blocks = list_blocks(&manual);
     let transfer_index =
         blocks.iter().position(|block| block.contains("handoff transfer")).unwrap();

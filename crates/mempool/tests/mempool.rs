@@ -884,7 +884,7 @@ fn with_a_fee_a_refused_transfer_is_never_proposed_and_only_a_validator_has_it_v
     }
 }
 
-/// This is the remainder that the README's assumptions name.
+/// This is the remainder that `docs/guarantees.md` names.
 #[test]
 fn only_stake_changes_and_expiries_within_the_clock_margin_are_proposed_unpaid() {
     let transfers = sign_transfers(1, 0..100);

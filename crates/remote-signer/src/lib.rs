@@ -4,7 +4,7 @@
 //! certificate and transcript that a rule depends on, and syncs its own record before it answers.
 //! The consensus key, the decryption key and the threshold shares never leave it. The node receives
 //! the identity key, with which it authenticates connections, proposals and dealings.
-//! `docs/operators/keys.md` states what a compromised node can and cannot obtain.
+//! `docs/protocol/remote-signer.md` states what a compromised node can and cannot obtain.
 
 mod channel;
 mod client;

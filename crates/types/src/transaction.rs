@@ -515,7 +515,7 @@ pub enum Rejection {
     )]
     NoEffect,
     #[error(
-        "the changed parameters would be out of range; docs/operators/operations.md lists the ranges"
+        "the changed parameters would be out of range; docs/operators/parameters.md lists the ranges"
     )]
     InvalidParameters,
     #[error(

@@ -190,7 +190,7 @@ async fn a_second_node_gets_no_conflicting_signature_from_a_restarted_signer() -
     Ok(())
 }
 
-/// These are the steps of `docs/operators/keys.md`.
+/// These are the steps of `docs/operators/remote-signer.md`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_running_validator_moves_its_keys_to_an_encrypted_signer() -> Result<()> {
     let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
