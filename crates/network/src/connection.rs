@@ -26,7 +26,8 @@ use crate::inbound::Quota;
 use crate::presence::{Activity, Presence};
 use crate::program::Program;
 use crate::reachability::MissingReports;
-use crate::tcp::{BbrRestarter, PacketBoundary, SocketWriter, has_small_segments};
+use crate::tcp::{BbrRestarter, PacketBoundary, SocketWriter};
+use crate::warm_up::WarmUp;
 
 /// Plaintext that is encrypted for one system call.
 const WRITE_BATCH_BYTES: usize = 48 << 10;
@@ -75,9 +76,7 @@ pub(crate) struct Connection {
     pub(crate) liveness: Mutex<Liveness>,
     /// The messages of any channel that were sent since the last byte arrived.
     pub(crate) unanswered_message_count: AtomicUsize,
-    pub(crate) sent_message_count: AtomicUsize,
-    /// Whether the congestion window is small, and [`crate::warm_up`] has yet to open it.
-    pub(crate) needs_warm_up: AtomicBool,
+    pub(crate) warm_up: WarmUp,
     /// Reading waits for the replica, so silence is not the peer's fault.
     pub(crate) is_paused: AtomicBool,
     pub(crate) partial_message_bytes: AtomicUsize,
@@ -109,8 +108,7 @@ impl Connection {
         let round_trip_us = round_trip.as_micros() as u64;
         let bbr_restarter = BbrRestarter::new(&socket);
         Arc::new(Self {
-            needs_warm_up: AtomicBool::new(bbr_restarter.is_some() && has_small_segments(&socket)),
-            sent_message_count: AtomicUsize::new(0),
+            warm_up: WarmUp::new(bbr_restarter.is_some()),
             source: socket.peer_addr().ok().map(|address| address.ip().into()),
             socket,
             wire: Mutex::new(Wire {
@@ -175,7 +173,6 @@ impl Connection {
     pub(crate) fn send(&self, stream: Stream, message: &Bytes) -> bool {
         if stream != Stream::Control {
             self.unanswered_message_count.fetch_add(1, Relaxed);
-            self.sent_message_count.fetch_add(1, Relaxed);
         }
         self.write_message(stream, message, PacketBoundary::Anywhere)
     }
@@ -190,10 +187,12 @@ impl Connection {
         let mut wire = self.wire.lock();
         let is_admitted = wire.outbox.push(stream, message);
         if !wire.has_backlog {
-            if let Some(restarter) = &mut wire.bbr_restarter
-                && let Err(error) = restarter.restart_if_due(&self.socket, Instant::now())
-            {
-                self.close(format_args!("cannot restart BBR: {error}"));
+            if let Some(restarter) = &mut wire.bbr_restarter {
+                match restarter.restart_if_due(&self.socket, Instant::now()) {
+                    Ok(Some(congestion)) => self.warm_up.check_window(congestion),
+                    Ok(None) => {}
+                    Err(error) => self.close(format_args!("cannot restart BBR: {error}")),
+                }
             }
             match self.write_queued(&mut wire, boundary) {
                 Ok(false) => {}

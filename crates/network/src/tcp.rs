@@ -15,8 +15,6 @@ const MAX_UNSENT_BYTES: u32 = 256 << 10;
 const INITIAL_RECEIVE_WINDOW_BYTES: libc::c_int = 1 << 20;
 /// BBR probes the round trip 10 s after its start, which leaves 5 s for the acknowledgements.
 const BBR_RESTART_INTERVAL: Duration = Duration::from_secs(5);
-/// Ten larger segments hold the blocks of a round trip.
-const MAX_SMALL_SEGMENT_BYTES: u32 = 16 << 10;
 
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
@@ -89,8 +87,42 @@ pub(crate) fn configure_stream(
     socket.set_nodelay(true)
 }
 
-pub(crate) fn has_small_segments(socket: &TcpStream) -> bool {
-    socket2::SockRef::from(socket).tcp_mss().is_ok_and(|bytes| bytes <= MAX_SMALL_SEGMENT_BYTES)
+/// The state of a socket's congestion control.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Congestion {
+    pub window_packet_count: usize,
+    pub unacknowledged_packet_count: usize,
+    pub segment_bytes: usize,
+    /// The window is reduced until the kernel has repaired a loss.
+    pub is_recovering: bool,
+}
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+pub(crate) fn read_congestion(socket: &TcpStream) -> io::Result<Congestion> {
+    /// The value of `tcpi_ca_state` without a loss or reordering.
+    const TCP_CA_OPEN: u8 = 0;
+    let descriptor = std::os::fd::AsRawFd::as_raw_fd(socket);
+    // SAFETY: `tcp_info` has only integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (value, mut length) = ((&raw mut info).cast(), size_of_val(&info) as libc::socklen_t);
+    // SAFETY: `descriptor` is open, and `value` points to `length` bytes that outlive the call.
+    match unsafe {
+        libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, value, &raw mut length)
+    } {
+        0 => Ok(Congestion {
+            window_packet_count: info.tcpi_snd_cwnd as usize,
+            unacknowledged_packet_count: info.tcpi_unacked as usize,
+            segment_bytes: info.tcpi_snd_mss as usize,
+            is_recovering: info.tcpi_ca_state != TCP_CA_OPEN,
+        }),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn read_congestion(_: &TcpStream) -> io::Result<Congestion> {
+    Err(io::ErrorKind::Unsupported.into())
 }
 
 #[derive(Clone, Copy)]
@@ -129,7 +161,8 @@ impl io::Write for SocketWriter<'_> {
 /// Every 10 s, BBR drains its queue to measure the round trip: it allows only four packets in flight
 /// for more than 200 ms. A stream of blocks or votes builds no queue, and is only delayed by that, by up
 /// to two round trips. Selecting BBR anew restarts those 10 s and keeps the congestion window. A
-/// connection with a backlog is left alone. See `journal/measurements/cold-connections.md`.
+/// connection with a backlog is left alone. So is one that is repairing a loss, since the new
+/// instance would not restore the earlier window afterwards. See `journal/measurements/cold-connections.md`.
 pub(crate) struct BbrRestarter {
     restarted_at: Instant,
 }
@@ -143,16 +176,26 @@ impl BbrRestarter {
             .then(|| Self { restarted_at: Instant::now() })
     }
 
-    /// Call this before each write to a connection without a backlog.
-    pub(crate) fn restart_if_due(&mut self, socket: &TcpStream, now: Instant) -> io::Result<()> {
-        if now >= self.restarted_at + BBR_RESTART_INTERVAL {
-            self.restarted_at = now;
-            // Selecting the present algorithm has no effect. Every process may select Reno.
-            let options = socket2::SockRef::from(socket);
-            options.set_tcp_congestion(b"reno")?;
-            options.set_tcp_congestion(b"bbr")?;
+    /// Call this before each write to a connection without a backlog. After a restart, it returns
+    /// the state with which BBR continues.
+    pub(crate) fn restart_if_due(
+        &mut self,
+        socket: &TcpStream,
+        now: Instant,
+    ) -> io::Result<Option<Congestion>> {
+        if now < self.restarted_at + BBR_RESTART_INTERVAL {
+            return Ok(None);
         }
-        Ok(())
+        let congestion = read_congestion(socket)?;
+        if congestion.is_recovering {
+            return Ok(None);
+        }
+        self.restarted_at = now;
+        // Selecting the present algorithm has no effect. Every process may select Reno.
+        let options = socket2::SockRef::from(socket);
+        options.set_tcp_congestion(b"reno")?;
+        options.set_tcp_congestion(b"bbr")?;
+        Ok(Some(congestion))
     }
 }
 
@@ -162,8 +205,12 @@ impl BbrRestarter {
         None
     }
 
-    pub(crate) fn restart_if_due(&mut self, _: &TcpStream, _: Instant) -> io::Result<()> {
-        Ok(())
+    pub(crate) fn restart_if_due(
+        &mut self,
+        _: &TcpStream,
+        _: Instant,
+    ) -> io::Result<Option<Congestion>> {
+        Ok(None)
     }
 }
 
@@ -184,6 +231,16 @@ mod tests {
             SockRef::from(sender).send(&[1])?;
             assert_eq!(receiver.peek(&mut [0; 2]).await?, 1);
         }
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_new_connection_has_the_initial_congestion_window() -> io::Result<()> {
+        let listener = bind_peer_listener(([127, 0, 0, 1], 0).into())?;
+        let socket = connect_to_peer(listener.local_addr()?).await?;
+        let congestion = read_congestion(&socket)?;
+        assert_eq!((congestion.window_packet_count, congestion.is_recovering), (10, false));
+        assert_eq!(congestion.segment_bytes, SockRef::from(&socket).tcp_mss()? as usize);
         Ok(())
     }
 }
