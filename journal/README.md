@@ -155,6 +155,7 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [Speed of the PVSS and of certificates](measurements/pvss-performance.md)
 - [Two lossy recoveries and a sealed export on real processes](measurements/recoveries-with-generations.md)
 - [The reference run after the rebuilt speed work](measurements/reference-runs-of-0-6.md)
+- [The runs of release 0.6.0](measurements/release-runs.md)
 - [Validators that return together](measurements/returning-validators.md)
 - [A review of the changed tests, and the promise check before 0.6.0](measurements/review-of-the-changed-tests-of-0-6.md)
 - [A review of the commit path and of the changed tests](measurements/review-of-the-commit-path.md)

@@ -72,3 +72,17 @@ These are percent of a core at about 100,000/s, and so tenths of a microsecond, 
 ## Is the reference run slower than before?
 
 The last two reference runs had a timeout and a p99 of 615 ms, each on its own hosts and without the earlier program beside it. So a fifth cluster of 170 hosts alternates `58baac8` with the present program on three seeds.
+
+It is not. The runs had trace logs, and none had a timeout. The cores are those of all 170 nodes.
+
+| Seed | Program | Steady p50 | The four handoffs' p99 | Worst window | Gap | Gate | Cores | Largest node, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 30501 | `8de622c` | 374 | 436, 431, 471, 509 | 509 | 56 | 1,667 | 45.0 | 132 |
+| | `58baac8` | 357 | 420, 411, 488, 515 | 517 | 63 | 1,642 | 47.6 | 134 |
+| 30502 | `8de622c` | 360 | 420, 421, 467, 522 | 524 | 26 | 1,656 | 45.9 | 124 |
+| | `58baac8` | 363 | 416, 463, 602, 523 | 602 | 88 | 1,851 | 46.6 | 127 |
+| 30503 | `8de622c` | 360 | 427, 429, 502, 482 | 527 | 50 | 1,771 | 45.5 | 119 |
+| | `58baac8` | 351 | 415, 414, 510, 484 | 514 | 56 | 1,671 | 47.2 | 126 |
+
+On one machine, `faulty_dealers` alternated `58baac8` with `470ec86` on seeds 781240872, 1053408371 and 226179944. The worst windows were 725, 447 and 730 against 265, 463 and 387,
+and the nodes' CPU times 1,949, 1,738 and 1,732 s against 1,629, 1,621 and 1,609. The first run of `58baac8` waited 19 s for its host.
