@@ -27,7 +27,16 @@ application. It now counts each account's unreleased items.
 | The chain compares the pending set after each block | It can only stop the chain when it finds a violation |
 | **The policy returns a `ProvenSet`** | Chosen. An omitted call does not compile |
 
-A snapshot must decode that set, so an application that decodes one from a transaction still bypasses the check. That takes a deliberate step, and the type's documentation forbids it.
+A snapshot must decode that set without proofs, and at first a transaction could too. So could a genesis in a transaction, through `ProvenSet::from_genesis`.
+
+| Option | Verdict |
+| --- | --- |
+| The state stores the proofs, and decoding verifies them | It changes the state root, and the present members have no stored proof. A load takes 1 ms more for each validator |
+| The chain remembers the keys that it has verified, and a freeze omits the others | A node that starts from a snapshot cannot tell the two apart, so it would freeze another set |
+| Only a holder of the chain's token can decode the set | Borsh passes no context, so every type that contains the set needs a handwritten decoder or an unproven twin |
+| **The set decodes only on a thread on which the chain loads a state** | Chosen. Any other decoding fails on every node alike, and `from_genesis` verifies the proofs elsewhere. A freeze does no new work |
+
+An application could still build a second `Chain` from a transaction's bytes, and copy that chain's set. No omitted call or derived decoder does that.
 
 ## State proofs
 

@@ -13,7 +13,7 @@ use handoff_types::{
 };
 use parking_lot::RwLock;
 
-use crate::application::{Restorer, check_transaction};
+use crate::application::{Restorer, check_transaction, load_state};
 use crate::replay::{Buckets, ReplayIndex};
 use crate::snapshot::EndedEpochs;
 use crate::{Application, BalanceTable, ChainReader, ExecutionContext, Hashed, Snapshot};
@@ -58,7 +58,7 @@ impl Chain {
             ended_epochs: EndedEpochs::default(),
             frontier: Frontier::default(),
             replay_buckets: Buckets::default(),
-            application: Box::new(create_application()?),
+            application: Box::new(load_state(create_application)?),
             restorer: Restorer::new::<A>(),
             is_placeholder: false,
         })

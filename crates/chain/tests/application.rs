@@ -122,3 +122,18 @@ fn another_application_gets_handoffs_replay_protection_and_snapshots() {
     }
     assert!(Chain::from_chunks::<Ledger>(read_chunks()).is_err());
 }
+
+#[test]
+fn no_transaction_can_supply_a_proven_set() {
+    let mut genesis = TestChain::new(0, build_parameters()).genesis;
+    let bytes = borsh::to_vec(&ProvenSet::from_genesis(&genesis).unwrap()).unwrap();
+    // The chain has loaded a state on this thread before.
+    let chain = Chain::from_genesis::<SenderList>(&genesis, &[]).unwrap();
+    Chain::from_chunks::<SenderList>(chain.encode_chunks().map(Ok::<_, Infallible>)).unwrap();
+    assert!(borsh::from_slice::<ProvenSet>(&bytes).is_err());
+    assert!(SenderList::decode_chunk(ChunkId::ApplicationValue, &bytes).is_err());
+
+    let registrations = &mut genesis.spec.validators;
+    registrations[0].keys.encryption_proof = registrations[1].keys.encryption_proof.clone();
+    assert!(matches!(ProvenSet::from_genesis(&genesis), Err(GenesisError::KeyProof { .. })));
+}

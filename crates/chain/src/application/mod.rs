@@ -15,6 +15,7 @@ use handoff_types::{Genesis, GenesisError};
 pub(crate) use persistence::Restorer;
 pub use persistence::{ApplicationChunks, ApplicationLayout, Persistence, ValueCache};
 pub use queries::{ProvedItem, Queries};
+pub(crate) use validators::load_state;
 pub use validators::{ProvenSet, ProvenValidator, ValidatorPolicy};
 
 use crate::BalanceTable;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use handoff_types::DecodeError;
 use parking_lot::Mutex;
 
+use super::load_state;
 use crate::{Application, Chunk, ChunkId, Hashed, Storable};
 
 /// The state has three parts: one [`Hashed`] value, and two [`crate::MerkleVector`]s, the queue and
@@ -87,7 +88,7 @@ pub(crate) struct Restorer {
 impl Restorer {
     pub fn new<A: Application>() -> Self {
         Self {
-            decode_chunk: A::decode_chunk,
+            decode_chunk: |id, bytes| load_state(|| A::decode_chunk(id, bytes)),
             restore_snapshot: |chunks, earlier| {
                 let earlier = earlier.and_then(|state| (state as &dyn Any).downcast_ref());
                 Some(Box::new(A::restore_snapshot(chunks, earlier)?))

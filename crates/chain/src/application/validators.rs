@@ -2,10 +2,13 @@
 //!
 //! One encryption key without a proof of possession can reveal the group secret. So the chain takes
 //! validators only as a [`ProvenSet`], whose members come from the genesis, from a certified snapshot
-//! or from [`ProvenValidator::verify`].
+//! or from [`ProvenValidator::verify`]. The first two skip the proofs, so they work only inside
+//! [`load_state`], which no application can call.
 
 use std::any::Any;
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_types::{
@@ -14,6 +17,24 @@ use handoff_types::{
 };
 
 use crate::ExecutionContext;
+
+thread_local! {
+    /// Borsh passes no context to a decoder, so the permission to skip the proofs is a thread's state.
+    static IS_LOADING_STATE: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `load`, which builds an application's state from the chain's own genesis or from a snapshot.
+pub(crate) fn load_state<T>(load: impl FnOnce() -> T) -> T {
+    /// Restores the previous value, also after a panic.
+    struct Guard(bool);
+    impl Drop for Guard {
+        fn drop(&mut self) {
+            IS_LOADING_STATE.set(self.0);
+        }
+    }
+    let _guard = Guard(IS_LOADING_STATE.replace(true));
+    load()
+}
 
 /// `handoff_staking::Staking` implements this. A [`ProvenSet`] alone is a policy too, without votes.
 pub trait ValidatorPolicy: Any {
@@ -95,14 +116,29 @@ impl std::ops::Deref for ProvenValidator {
 
 /// Validators with proven keys. It dereferences to a map by account.
 ///
-/// Decoding verifies no proof, so it belongs in an application's state and never in its transactions.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// The encoding has no proofs, so it decodes only while the chain calls
+/// [`crate::Persistence::decode_chunk`], and on that thread. A transaction that contains one is malformed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
 pub struct ProvenSet(BTreeMap<AccountId, Validator>);
 
+impl BorshDeserialize for ProvenSet {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        if !IS_LOADING_STATE.get() {
+            let message =
+                "a ProvenSet decodes only from a snapshot; a transaction needs ProvenKeys";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        BTreeMap::deserialize_reader(reader).map(Self)
+    }
+}
+
 impl ProvenSet {
-    /// Returns the validators of epoch 0. A node runs [`Genesis::verify`] on its genesis.
+    /// Returns the validators of epoch 0. It verifies their proofs, except while the chain calls
+    /// [`crate::Application::from_genesis`]: a node runs [`Genesis::verify`] on its own genesis.
     pub fn from_genesis(genesis: &Genesis) -> Result<Self, GenesisError> {
-        let validators = genesis.spec.build_session()?.recipients;
+        let spec = &genesis.spec;
+        let session = if IS_LOADING_STATE.get() { spec.build_session() } else { spec.verify() };
+        let validators = session?.recipients;
         let members = validators.get_members().iter();
         Ok(Self(members.map(|member| (member.account, member.clone())).collect()))
     }
