@@ -287,6 +287,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [Index backups were deferred without a log line](bugs/index-backup-deferred-silently.md)
 - [`--intact` was ignored for a data directory of release 0.3.0](bugs/intact-ignored-for-migrated-record.md)
 - [An intact quorum waits 30 s after a restart](bugs/intact-quorum-waits.md)
+- [An intact report lacked the votes of another node of its signer](bugs/intact-report-of-a-replaced-node.md)
 - [An intermittent read error of an index stopped the node](bugs/intermittent-index-error.md)
 - [A `recover apply` that stopped in its journal write could not be repeated](bugs/interrupted-apply-refused.md)
 - [An admitted account made its admission irrevocable](bugs/irrevocable-admission.md)

@@ -43,7 +43,9 @@ pub use key_source::{list_identities, seal_keys};
 pub use preflight::check_start;
 pub use process::{LogGuard, abort_on_panic, init_logging, write_final_output};
 pub use runtime::{Hooks, NodeError, StartOptions, WrapActors, run_application_node, run_node};
-pub use signer_commands::{fetch_signer_status, get_node_name, list_signer_nodes, promote_standby};
+pub use signer_commands::{
+    fetch_signer_status, fetch_signer_votes, get_node_name, list_signer_nodes, promote_standby,
+};
 pub use signer_process::{initialize_signer, run_signer};
 pub use stores::open_stored_log;
 pub use submissions::{Submission, SubmissionState};

@@ -4,8 +4,10 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use handoff_remote_signer::lease::LEASE_TIMEOUT;
-use handoff_remote_signer::protocol::{NodeStatus, SignerStatus};
-use handoff_remote_signer::{Credentials, fetch_status, list_nodes, promote_node};
+use handoff_remote_signer::protocol::{NodeStatus, SignedVotes, SignerStatus};
+use handoff_remote_signer::{
+    Credentials, fetch_signed_votes, fetch_status, list_nodes, promote_node,
+};
 use handoff_types::Hash;
 
 use crate::NodeError;
@@ -38,6 +40,15 @@ pub fn fetch_signer_status(
     genesis_hash: Hash,
 ) -> Result<Option<SignerStatus>, NodeError> {
     let fetch = |_| call_signer(config, genesis_hash, fetch_status);
+    config.remote_signer.as_ref().map(fetch).transpose()
+}
+
+/// Returns `None` if the node has no remote signer.
+pub fn fetch_signer_votes(
+    config: &Config,
+    genesis_hash: Hash,
+) -> Result<Option<SignedVotes>, NodeError> {
+    let fetch = |_| call_signer(config, genesis_hash, fetch_signed_votes);
     config.remote_signer.as_ref().map(fetch).transpose()
 }
 

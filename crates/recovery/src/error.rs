@@ -18,6 +18,10 @@ pub enum RecoveryError {
     #[error("the data directory is not intact, because {reason}; repeat without --intact")]
     NotIntact { reason: &'static str },
     #[error(
+        "the node {name:?} uses the same signer and still runs; stop it, and repeat the command"
+    )]
+    RunningNode { name: String },
+    #[error(
         "{file} has format_version {actual}, but this release reads {expected}; write all reports with this release"
     )]
     Version { file: String, expected: u32, actual: u32 },

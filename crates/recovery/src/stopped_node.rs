@@ -5,6 +5,7 @@
 //! crash in between, applying the same plan again completes it. Voting is suspended before the lineage
 //! changes, so a node that starts instead never signs in the new generation with its old record.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -17,7 +18,10 @@ use handoff_node::files::{
     is_absent_or_large, is_generated_key, propagate_owner, read_application_genesis, read_balances,
     read_json, reset_witnesses, write_json,
 };
-use handoff_node::{fetch_signer_status, list_identities, open_stored_log, seal_keys};
+use handoff_node::{
+    fetch_signer_status, fetch_signer_votes, list_identities, list_signer_nodes, open_stored_log,
+    seal_keys,
+};
 use handoff_resume::{RecordVersion, WitnessVerdict, compare_witnesses};
 use handoff_storage::{JournalRecord, OsDisk, Recovered, Storage, StorageError};
 use handoff_store::Inventory;
@@ -42,6 +46,7 @@ const PLAN_HASH_FILE: &str = "recovery-plan-hash.json";
 const REPLACED_LOCKS_FILE: &str = "recovery-replaced-locks.json";
 /// They take at most 1 MiB of a report's file.
 const MAX_FINGERPRINT_COUNT: usize = 1 << 16;
+const LATER_VOTES_REASON: &str = "the signer has later votes, which another node may have sent";
 
 /// The source of [`Report::replaced_locks`].
 #[derive(Serialize, Deserialize)]
@@ -209,6 +214,14 @@ impl StoppedNode {
         suspend_voting(&self.storage, &mut report.state.record.clone())?;
         restore_owner(&self.config)?;
         report.seals = seal_keys(&self.config, genesis_hash, report.compute_hash())?;
+        if is_intact {
+            // Another node may have voted between the merge and the seal.
+            let record = report.state.record.clone();
+            self.merge_signer_votes(&mut report)?;
+            if report.state.record != record {
+                return Err(RecoveryError::NotIntact { reason: LATER_VOTES_REASON });
+            }
+        }
         Ok(report)
     }
 
@@ -255,8 +268,33 @@ impl StoppedNode {
         self.cover_keys(&mut report.state.record, &report.identity_keys);
         if is_intact {
             self.check_intact(&report)?;
+            self.merge_signer_votes(&mut report)?;
         }
         Ok(report)
+    }
+
+    /// Adds the record of a remote signer to that of `report`, which then covers the votes that
+    /// another node has obtained too. Comparing the two records would not do, because the signer may
+    /// also be ahead by a signature that this node never sent.
+    fn merge_signer_votes(&self, report: &mut Report) -> Result<(), RecoveryError> {
+        let Some(votes) = fetch_signer_votes(&self.config, report.genesis_hash)? else {
+            return Ok(());
+        };
+        if let Some(node) = list_signer_nodes(&self.config, report.genesis_hash)?.pop() {
+            return Err(RecoveryError::RunningNode { name: node.name });
+        }
+        let state = &mut report.state;
+        // The merge must not forget an epoch that is live on this node.
+        let first_live_epoch = state.epoch.max(state.record.first_epoch);
+        match votes.generation_number.cmp(&state.lineage.get_number()) {
+            Ordering::Less => {}
+            Ordering::Equal if votes.record.first_epoch <= first_live_epoch => {
+                state.record.merge_promises(&votes.record);
+            }
+            _ => return Err(RecoveryError::NotIntact { reason: LATER_VOTES_REASON }),
+        }
+        report.remove_discarded_certificates(self.chain.get_view().session.chain_id);
+        Ok(())
     }
 
     /// Fails if the vote counter, a witness or the signer shows that the data directory lacks a write.
@@ -270,8 +308,7 @@ impl StoppedNode {
         let is_replaced = fetch_signer_status(&self.config, report.genesis_hash)?
             .is_some_and(|signer| signer.has_standby && signer.progress > record.get_progress());
         let reason = (report.state.find_rollback_reason())
-            .or(is_replaced
-                .then_some("the signer has later votes, which another node may have sent"))
+            .or(is_replaced.then_some(LATER_VOTES_REASON))
             .or(is_rolled_back.then_some("the key's witness shows a rollback"));
         reason.map_or(Ok(()), |reason| Err(RecoveryError::NotIntact { reason }))
     }
@@ -308,7 +345,11 @@ impl StoppedNode {
     fn is_report_current(&self, report: &Report, plan: &Plan) -> Result<bool, RecoveryError> {
         let lineage = read_lineage(&self.storage, &self.chain)?;
         let lineage = if lineage == plan.lineage { report.state.lineage.clone() } else { lineage };
-        let Report { state: present, conflict, .. } = self.build_report_with_lineage(lineage)?;
+        let mut present = self.build_report_with_lineage(lineage)?;
+        if report.is_intact {
+            self.merge_signer_votes(&mut present)?;
+        }
+        let Report { state: present, conflict, .. } = present;
         let held = self.list_log_ranges()?;
         let is_held = |range: &Range<u64>| list_uncovered_ranges(range.clone(), &held).is_empty();
         Ok(report.has_state_before_plan(present, &plan.blocks)

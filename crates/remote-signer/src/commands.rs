@@ -11,7 +11,7 @@ use crate::channel::{limit_time, read_message, write_frame};
 use crate::client::build_runtime;
 use crate::protocol::{
     ConsensusRequest, FailoverRequest, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, NodeStatus, Request,
-    Response, SignerStatus,
+    Response, SignedVotes, SignerStatus,
 };
 use crate::session::ANSWER_TIMEOUT;
 
@@ -36,6 +36,13 @@ pub fn fetch_status(address: &str, credentials: &Credentials) -> io::Result<Sign
     match send_request(address, credentials, Request::Consensus(ConsensusRequest::Status))? {
         Response::Status(status) => Ok(status),
         _ => Err(io::Error::other("expected a status as the response")),
+    }
+}
+
+pub fn fetch_signed_votes(address: &str, credentials: &Credentials) -> io::Result<SignedVotes> {
+    match send_request(address, credentials, Request::Consensus(ConsensusRequest::SignedVotes))? {
+        Response::SignedVotes(votes) => Ok(*votes),
+        _ => Err(io::Error::other("expected a safety record as the response")),
     }
 }
 

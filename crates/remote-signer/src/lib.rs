@@ -25,7 +25,7 @@ mod workers;
 
 pub use channel::Credentials;
 pub use client::{LeaseState, LinkStatus, NodeLink, RemoteSigner, read_boot_id};
-pub use commands::{fetch_status, list_nodes, promote_node, seal_signer};
+pub use commands::{fetch_signed_votes, fetch_status, list_nodes, promote_node, seal_signer};
 pub use record::{RecordFile, encode_first_record};
 pub use server::serve_nodes;
 pub use service::SigningService;

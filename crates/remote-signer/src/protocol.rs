@@ -117,6 +117,8 @@ pub enum ConsensusRequest {
         generation_number: u64,
         record: Box<SafetyRecord>,
     },
+    /// Asks for [`SignedVotes`]. An intact recovery report needs them.
+    SignedVotes,
 }
 
 impl ConsensusRequest {
@@ -188,6 +190,13 @@ pub struct SignerStatus {
     pub has_standby: bool,
 }
 
+/// The signer's safety record, which covers the votes that it has signed for any node.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedVotes {
+    pub generation_number: u64,
+    pub record: SafetyRecord,
+}
+
 /// The one secret that a signer gives to its node. It has no `Debug`.
 #[derive(Clone, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
 pub struct ExportedIdentity {
@@ -217,4 +226,5 @@ pub enum Response {
     /// The signer does not know yet whether the holder of the lease still runs.
     LeasePostponed,
     Nodes(Vec<NodeStatus>),
+    SignedVotes(Box<SignedVotes>),
 }

@@ -27,7 +27,7 @@ use crate::lease::LeaseTable;
 use crate::metrics::Metrics;
 use crate::protocol::{
     ConsensusRequest, EpochStart, ExportedIdentity, MAX_HANDOFFS_PER_REQUEST, Response,
-    SignerStatus,
+    SignedVotes, SignerStatus,
 };
 use crate::record::{SignerRecord, TrustedEpoch};
 use crate::retired_epochs::RetiredEpoch;
@@ -326,6 +326,12 @@ impl State {
                     SafetyRecord { covered_keys: None, ..rules.get_record().clone() };
                 self.merge_offered_record(chain_id, generation_number, *record)?;
                 rules.merge_record(&self.record.safety);
+            }
+            ConsensusRequest::SignedVotes => {
+                let (generation_number, record) =
+                    (self.record.generation_number, rules.get_record().clone());
+                let votes = SignedVotes { generation_number, record };
+                return Ok(Decision::Respond(Response::SignedVotes(votes.into())));
             }
             ConsensusRequest::Status => {}
         }

@@ -10,9 +10,10 @@ use handoff_types::Epoch;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::cluster::{Cluster, SHORT_EPOCH_MS, TIMEOUT, wait_until};
+use crate::cluster::{Cluster, LONG_EPOCH_MS, SHORT_EPOCH_MS, TIMEOUT, sign_transfers, wait_until};
 use crate::command::{assert_failure, run_command};
 use crate::health::wait_for_status;
+use crate::recovery::kill_nodes;
 
 struct Setup {
     cluster: Cluster,
@@ -191,4 +192,55 @@ async fn a_standby_resumes_a_stopped_chain_after_every_process_is_killed() -> Re
     wait_for_status(&standby.node.client, |status| status.recovery == awaiting).await?;
     run_command(&standby.directory, "confirm-intact", 0).await?;
     setup.wait_for_active(&standby).await
+}
+
+/// The second node starts after the first has stopped, so the signer never has a standby. Validators
+/// 1 and 2 then lose their disks, and only the second node and the signer know of its commits.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_intact_report_of_a_replaced_node_covers_the_votes_of_its_successor() -> Result<()> {
+    let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
+    let replaced = &cluster.nodes[0];
+    cluster.local.add_signer(replaced)?;
+    cluster.local.start_nodes(TIMEOUT).await?;
+    cluster.commit_transfers(0..5).await?;
+    kill_node(replaced).await?;
+    let report = "recover report --intact --output";
+    run_command(&replaced.directory, &format!("{report} ../../early.json"), 0).await?;
+
+    let successor = cluster.local.add_standby(replaced)?;
+    // Another machine shares no witness with the first.
+    let witness_directory = Some(successor.directory.join("witnesses"));
+    edit_config(&successor.directory, |config| config.witness_directory = witness_directory)?;
+    successor.start_process().await?;
+    let (client, account) = (&successor.node.client, Some(replaced.node.account));
+    wait_for_status(client, |status| status.validator == account && status.is_ready).await?;
+    kill_node(&cluster.nodes[3]).await?;
+    for item in client.submit_batch(sign_transfers(5..10)).await? {
+        assert!(item.into_result().is_ok_and(|status| status.get_commit().is_some()));
+    }
+    assert_failure(&replaced.directory, &format!("{report} unused.json"), 3, "still runs").await?;
+    kill_nodes(&[successor, cluster.nodes[1].clone(), cluster.nodes[2].clone()]).await?;
+
+    for index in [1, 2, 3, 0] {
+        let local = &cluster.nodes[index];
+        let is_lost = [1, 2].contains(&index);
+        if is_lost {
+            std::fs::remove_dir_all(&local.data_directory)?;
+        }
+        let command = if is_lost { "recover report --output" } else { report };
+        run_command(&local.directory, &format!("{command} ../../{index}.json"), 0).await?;
+    }
+    let plan_recovery = async |first_report: &str| {
+        let reports = format!("../../{first_report} ../../1.json ../../2.json ../../3.json");
+        let plan = run_command(&replaced.directory, &format!("recover plan {reports}"), 0).await?;
+        anyhow::Ok((plan, reports))
+    };
+    let (plan, _) = plan_recovery("0.json").await?;
+    assert_eq!(plan["is_lossless"], false, "{plan}");
+    assert!(plan["possible_loss"].to_string().contains("whose blocks no report holds"), "{plan}");
+
+    let (plan, reports) = plan_recovery("early.json").await?;
+    let hash = plan["plan_hash"].as_str().context("the plan has no hash")?;
+    let apply = format!("recover apply {reports} --plan-hash {hash} --accept-loss");
+    assert_failure(&replaced.directory, &apply, 3, "no report matches").await
 }

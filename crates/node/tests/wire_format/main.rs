@@ -60,6 +60,7 @@ impl Format for Response {
             Self::Standby => "Standby".into(),
             Self::LeasePostponed => "LeasePostponed".into(),
             Self::Nodes(nodes) => format!("Nodes({nodes:?})"),
+            Self::SignedVotes(votes) => format!("SignedVotes({votes:?})"),
         }
     }
 }
