@@ -28,6 +28,7 @@ mod queries;
 mod reachability;
 mod receipt_links;
 mod recovery;
+mod service;
 mod signer;
 mod state;
 mod state_file;
@@ -71,6 +72,8 @@ enum Command {
         /// that takes effect, the old owner key may keep its vote, or neither key may have it
         #[arg(long)]
         allow_pending_owner_change: bool,
+        #[command(flatten)]
+        service: service::ServiceOptions,
     },
     /// Let the running node resume a stopped chain after a restart of its machine
     ///
@@ -253,11 +256,20 @@ fn run_future(future: impl Future<Output = Result<()>>) -> Result<()> {
     result
 }
 
+impl Command {
+    fn find_service_options(&self) -> Option<service::ServiceOptions> {
+        match self {
+            Self::Node { service, .. } | Self::Signer(signer::Command::Run { service, .. }) => {
+                Some(*service)
+            }
+            _ => None,
+        }
+    }
+}
+
 fn run_command(program: &Program, command: Command, output: &Output) -> Result<()> {
     match command {
-        Command::Node { config, restored, trusted_hash, allow_pending_owner_change } => {
-            let _log_guard = handoff_node::init_logging();
-            handoff_node::abort_on_panic();
+        Command::Node { config, restored, trusted_hash, allow_pending_owner_change, .. } => {
             let options = StartOptions { is_restored: restored, trusted_hash };
             let config = config.read_config()?;
             let tools = program.select_tools(&config);

@@ -11,7 +11,7 @@ use serde_json::{Map, Value, json};
 
 use crate::exit::{Exit, ReportedFailure, classify_error, find_replacement};
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Output")]
 pub struct Output {
     /// Print each result, or the error, as one line of JSON
@@ -89,7 +89,7 @@ fn select_field(result: &Value, name: &str) -> Result<Vec<String>> {
     value.map(format_lines).ok_or_else(create_error)
 }
 
-fn describe_error(error: &anyhow::Error) -> String {
+pub(crate) fn describe_error(error: &anyhow::Error) -> String {
     let mut message = error.to_string();
     for cause in error.chain().skip(1).map(ToString::to_string) {
         if !message.contains(&cause) {
@@ -171,9 +171,14 @@ impl Output {
         if error.is::<ReportedFailure>() {
             return;
         }
-        let message = describe_error(error);
+        self.print_json_error(exit, error);
+        format!("error: {}", describe_error(error)).lines().for_each(print_progress);
+    }
+
+    /// Prints `error` on standard output, with `--json`.
+    pub(crate) fn print_json_error(&self, exit: Exit, error: &anyhow::Error) {
         if self.json {
-            let mut fields = json!({ "code": exit, "message": message });
+            let mut fields = json!({ "code": exit, "message": describe_error(error) });
             let cursor = error.downcast_ref().and_then(ClientError::get_resume_cursor);
             if let Some(cursor) = cursor
                 .or_else(|| error.downcast_ref().and_then(LightClientError::get_resume_cursor))
@@ -186,7 +191,6 @@ impl Output {
             }
             print_line(&json!({ "error": fields }).to_string()).ok();
         }
-        format!("error: {message}").lines().for_each(print_progress);
     }
 }
 

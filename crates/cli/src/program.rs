@@ -110,8 +110,10 @@ impl Program {
         run_application_command: impl AsyncFnOnce(C, &Output) -> Result<()>,
     ) -> ExitCode {
         let Arguments { command, output } = Arguments::<C>::parse();
-        let is_service = matches!(&command, AnyCommand::Common(command)
-            if matches!(**command, Command::Node { .. } | Command::Signer(_)));
+        let service = match &command {
+            AnyCommand::Common(command) => command.find_service_options(),
+            AnyCommand::Application(_) => None,
+        };
         let run = || {
             handoff_crypto::SimdLimit::read_environment()?;
             match command {
@@ -121,13 +123,12 @@ impl Program {
                 AnyCommand::Common(command) => run_command(&self, *command, &output),
             }
         };
+        if let Some(service) = service {
+            return service.run_service(&output, run);
+        }
         let Err(error) = run() else { return ExitCode::SUCCESS };
         let exit = exit::classify_error(&error);
-        let print_error = move || output.print_error(exit, &error);
-        match is_service {
-            true => handoff_node::write_final_output(print_error),
-            false => print_error(),
-        }
+        output.print_error(exit, &error);
         ExitCode::from(exit as u8)
     }
 }

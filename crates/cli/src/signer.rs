@@ -8,13 +8,19 @@ use serde_json::json;
 
 use crate::config::ConfigPath;
 use crate::output::Output;
+use crate::service::ServiceOptions;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Create the signer's record, and the connection key to copy to the node
     Init(ConfigPath),
     /// Sign for the nodes that have the connection key, until SIGTERM or SIGINT
-    Run(ConfigPath),
+    Run {
+        #[command(flatten)]
+        config: ConfigPath,
+        #[command(flatten)]
+        service: ServiceOptions,
+    },
     /// List the signer's nodes, and which of them is active. It takes a node's configuration
     Status(ConfigPath),
     /// Make a standby the active node of its signer. It takes a node's configuration
@@ -55,11 +61,7 @@ impl Command {
                 let name = name.unwrap_or_else(|| handoff_node::get_node_name(&config));
                 print_nodes(handoff_node::promote_standby(&config, genesis_hash, &name)?, output)
             }
-            Self::Run(config) => {
-                let _log_guard = handoff_node::init_logging();
-                handoff_node::abort_on_panic();
-                Ok(handoff_node::run_signer(&config.read_key_config()?)?)
-            }
+            Self::Run { config, .. } => Ok(handoff_node::run_signer(&config.read_key_config()?)?),
         }
     }
 }

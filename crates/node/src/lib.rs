@@ -19,8 +19,9 @@ mod intake;
 mod key_retention;
 mod key_source;
 mod key_updates;
+pub mod logging;
 mod mailbox;
-pub mod metrics;
+mod metrics;
 mod participation;
 mod preflight;
 mod process;
@@ -40,8 +41,9 @@ pub use full_disk::prune_full_disk;
 pub use handle::NodeHandle;
 pub use handoff_remote_signer::protocol::NodeStatus;
 pub use key_source::{list_identities, seal_keys};
+pub use logging::{LogFormat, LogGuard, init_formatted_logging, init_logging};
 pub use preflight::check_start;
-pub use process::{LogGuard, abort_on_panic, init_logging, write_final_output};
+pub use process::{abort_on_panic, write_final_output};
 pub use runtime::{Hooks, NodeError, StartOptions, WrapActors, run_application_node, run_node};
 pub use signer_commands::{
     fetch_signer_status, fetch_signer_votes, get_node_name, list_signer_nodes, promote_standby,
