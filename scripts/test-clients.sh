@@ -3,7 +3,7 @@
 # Tests the TypeScript client, the Solidity light client and the relayer. Needs Node.js 20.19 or later.
 #   lint, unit        the linters, and the tests on vectors and mock nodes
 #   cluster, relayer  against devnets of HANDOFF_BINARY
-#   deployment        the alert rules, and devnets behind nginx and in Chromium; needs those two and promtool
+#   deployment        the alert rules, the dashboard, and devnets behind nginx and in Chromium; needs those two and Prometheus
 # Without a SUITE, it runs `npm ci` and `npm run build`, and then every suite but `deployment`.
 # With one, those two commands must have run.
 set -euo pipefail
