@@ -134,6 +134,6 @@ fn no_transaction_can_supply_a_proven_set() {
     assert!(SenderList::decode_chunk(ChunkId::ApplicationValue, &bytes).is_err());
 
     let registrations = &mut genesis.spec.validators;
-    registrations[0].keys.encryption_proof = registrations[1].keys.encryption_proof.clone();
+    registrations[0].keys.encryption_proof = registrations[1].keys.encryption_proof;
     assert!(matches!(ProvenSet::from_genesis(&genesis), Err(GenesisError::KeyProof { .. })));
 }
