@@ -135,7 +135,11 @@ pub fn list_messages() -> Vec<Vec<u8>> {
         epochs: vec![fixture.build_start(1, Hash([1; 32]))],
     };
     let consensus = votes.map(|it| ConsensusRequest::Vote { epoch: Epoch(0), request: it.into() });
-    let consensus = consensus.into_iter().chain([follow, ConsensusRequest::IdentityKeys]);
+    let consensus = consensus.into_iter().chain([
+        follow,
+        ConsensusRequest::IdentityKeys,
+        ConsensusRequest::SignedVotes,
+    ]);
 
     let (key, next_id) = (fixture.genesis_key.get_id(), next_key.get_id());
     let ready_message = next_key.session.encode_ready_message(&statement.transcript_hash);
