@@ -18,7 +18,7 @@ const KEYS: [&str; 4] = ["a", "k1", "k2", "k3"];
 
 struct Fixture {
     chain: TestChain,
-    /// It follows the head, and has one write.
+    /// The block follows the head, and has one write.
     next_block: Block,
     trusted_state: TrustedState,
 }

@@ -69,7 +69,9 @@ fn check_partial(partial: &PartialSignature) {
 pub fn check_object(input: &[u8]) {
     let (session, randomness) = (FIXTURE.verified.get_session(), &mut Randomness::from_seed(0));
     limit_allocation(input, || match input {
-        [0, bytes @ ..] => decode(bytes).iter().for_each(|it| check_dealing(it, randomness)),
+        [0, bytes @ ..] => {
+            decode(bytes).iter().for_each(|dealing| check_dealing(dealing, randomness))
+        }
         [1, bytes @ ..] => decode(bytes).iter().for_each(|transcript: &Transcript| {
             if let Ok(verified) = session.verify_transcript(transcript, randomness) {
                 assert_eq!(verified.get_group_key(), FIXTURE.verified.get_group_key());

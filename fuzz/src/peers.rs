@@ -59,8 +59,9 @@ pub fn run_connection(input: &[u8]) {
     let Some((edits, plaintext)) = input.split_at_checked(length.into()) else { return };
     let exchange_messages = async {
         let mut stream = connect_stream().await?;
-        let hello =
-            parse_edits(edits).iter().fold(encode_hello(&stream), |it, edit| edit.apply_to(&it));
+        let hello = parse_edits(edits)
+            .iter()
+            .fold(encode_hello(&stream), |bytes, edit| edit.apply_to(&bytes));
         stream.write_all(&hello).await?;
         let (_program, _length) =
             (Program::read_header(&mut stream).await?, stream.read_u16_le().await?);

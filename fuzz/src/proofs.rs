@@ -69,7 +69,9 @@ pub(crate) fn check_balance(proof: &BalanceProof) {
 pub fn check_proofs(input: &[u8]) {
     LazyLock::force(&STATES);
     limit_allocation(input, || match input {
-        [0, bytes @ ..] => decode::<Vec<_>>(bytes).iter().for_each(|it| check_handoffs(it)),
+        [0, bytes @ ..] => {
+            decode::<Vec<_>>(bytes).iter().for_each(|handoffs| check_handoffs(handoffs))
+        }
         [1, bytes @ ..] => decode(bytes).iter().for_each(check_receipt),
         [2, bytes @ ..] => decode(bytes).iter().for_each(|(first, second)| {
             if let Some(evidence) = Evidence::from_checkpoints(first, second) {

@@ -36,9 +36,11 @@ pub fn run_routers(input: &[u8]) {
     let edits = parse_edits(input);
     let mut edits = edits.iter().cycle();
     let identities: Vec<_> = KEYRINGS.iter().flat_map(Keyring::iter_identities).collect();
-    let find_index = |key: &PublicKey| identities.iter().position(|it| it == key).unwrap();
+    let find_index =
+        |key: &PublicKey| identities.iter().position(|identity| identity == key).unwrap();
     let mut randomness = Randomness::from_seed(0);
-    let mut routers = KEYRINGS.clone().map(|it| Router::new(GENESIS_HASH, it, randomness.fork()));
+    let mut routers =
+        KEYRINGS.clone().map(|keyring| Router::new(GENESIS_HASH, keyring, randomness.fork()));
     routers.iter_mut().for_each(|router| router.set_members(identities.clone()));
     let mut undelivered = BTreeSet::new();
     for step in 0..STEP_COUNT {

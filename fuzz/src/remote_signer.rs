@@ -134,7 +134,8 @@ pub fn list_messages() -> Vec<Vec<u8>> {
         handoffs,
         epochs: vec![fixture.build_start(1, Hash([1; 32]))],
     };
-    let consensus = votes.map(|it| ConsensusRequest::Vote { epoch: Epoch(0), request: it.into() });
+    let consensus =
+        votes.map(|vote| ConsensusRequest::Vote { epoch: Epoch(0), request: vote.into() });
     let consensus = consensus.into_iter().chain([
         follow,
         ConsensusRequest::IdentityKeys,
@@ -160,7 +161,8 @@ pub fn list_messages() -> Vec<Vec<u8>> {
         DkgRequest::Checkpoint { key, checkpoint },
         DkgRequest::Endorsement { key, next_key: next_id, statement, readiness },
     ];
-    let requests = consensus.map(Request::Consensus).chain(dkg.map(|it| Request::Dkg(it.into())));
+    let requests =
+        consensus.map(Request::Consensus).chain(dkg.map(|request| Request::Dkg(request.into())));
     let response = Response::Locked(certificate.clone().into());
     requests.map(|request| encode(&(0_u8, request))).chain([encode(&(1_u8, response))]).collect()
 }

@@ -22,7 +22,7 @@ pub struct Heartbeat {
     #[schema(required = true)]
     pub interval_ms: u64,
     /// How long the node's last transactions took, or have taken so far, to return to it in a proposal.
-    /// It is null on a node that receives no proposals.
+    /// The value is null on a node that receives no proposals.
     pub forwarding_ms: Option<u64>,
 }
 

@@ -122,7 +122,7 @@ pub struct ReceiptInfo {
     /// The siblings on the path from the leaf to the checkpoint's `log_root`, lowest first.
     pub proof: Vec<Hash>,
     pub checkpoint: CheckpointInfo,
-    /// It is present if the request has a `log_size`.
+    /// `prefix` is present if the request has a `log_size`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub prefix: Option<PrefixProof>,
 }

@@ -20,7 +20,9 @@ fn visit_objects(value: &mut Value, visit: &impl Fn(&mut Map<String, Value>)) {
 
 /// Adds the properties of `part`, which may be a reference or an `allOf`, to `merged`.
 fn merge_properties(merged: &mut Value, part: &Value, components: &Value) {
-    if let Some(name) = part["$ref"].as_str().and_then(|it| it.strip_prefix(REFERENCE_PREFIX)) {
+    if let Some(name) =
+        part["$ref"].as_str().and_then(|reference| reference.strip_prefix(REFERENCE_PREFIX))
+    {
         merge_properties(merged, &components[name], components);
     }
     for inner_part in part["allOf"].as_array().into_iter().flatten() {
@@ -85,7 +87,7 @@ pub fn normalize_openapi_document(document: &mut Value) {
     let components = document["components"]["schemas"].clone();
     visit_objects(document, &|schema| {
         flatten_all_of(schema, &components);
-        if schema.get("type").is_some_and(|it| it == "integer" || it[0] == "integer") {
+        if schema.get("type").is_some_and(|kind| kind == "integer" || kind[0] == "integer") {
             schema.insert("format".into(), "int64".into());
         }
     });

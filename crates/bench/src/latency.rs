@@ -115,7 +115,8 @@ impl Latencies {
         let mut first_index = transfers.partition_point(|(time_us, _)| *time_us < start_us);
         let (mut end_index, mut slow_count) = (first_index, 0);
         while start_us < starts_us.end {
-            while transfers.get(end_index).is_some_and(|it| it.0 < start_us + WINDOW_US) {
+            while transfers.get(end_index).is_some_and(|transfer| transfer.0 < start_us + WINDOW_US)
+            {
                 slow_count += usize::from(transfers[end_index].1 >= p99_us);
                 end_index += 1;
             }
@@ -128,7 +129,7 @@ impl Latencies {
             }
             // The window changes when its first transfer leaves it, or when the next enters it.
             let leave_us = transfers.get(first_index)?.0 + 1;
-            let enter_us = transfers.get(end_index).map(|it| it.0 + 1 - WINDOW_US);
+            let enter_us = transfers.get(end_index).map(|transfer| transfer.0 + 1 - WINDOW_US);
             start_us = enter_us.map_or(leave_us, |enter_us| enter_us.min(leave_us));
         }
         None

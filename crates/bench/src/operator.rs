@@ -137,7 +137,8 @@ fn is_selected(arguments: &WaitArguments, status: &Status, mut validators: Vec<V
     let leader = status.leader.filter(|_| arguments.leader);
     validators.retain(|validator| Some(validator.account) != leader);
     validators.sort_by_key(|validator| (std::cmp::Reverse(validator.stake), validator.account));
-    let largest = validators.iter().take(arguments.largest.unwrap_or(0)).map(|it| it.account);
+    let largest =
+        validators.iter().take(arguments.largest.unwrap_or(0)).map(|member| member.account);
     (!arguments.leader && arguments.largest.is_none())
         || largest.chain(leader).any(|account| Some(account) == status.validator)
 }

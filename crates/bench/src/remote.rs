@@ -361,8 +361,9 @@ pub fn drive_network(arguments: DriveArguments) -> Result<ExitCode> {
     let report = build_runtime(THREAD_COUNT)?.block_on(async {
         let network = Arc::new(Network::new(genesis, KeySource { seed: scenario.seed })?);
         let own_address = first_driver.filter(|_| share.index == 0);
-        let uploads =
-            own_address.map(|it| UploadReceiver::listen(it, network.clock)).transpose()?;
+        let uploads = own_address
+            .map(|address| UploadReceiver::listen(address, network.clock))
+            .transpose()?;
         let create_node = |index| {
             let (host, _, api_port) = layout.locate_node(index);
             let is_submit_target =

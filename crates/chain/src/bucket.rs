@@ -158,10 +158,10 @@ mod tests {
         let mut vector = MerkleVector::<(TransactionId, Position), IDS_PER_PAGE>::default();
         let (mut bucket, mut randomness) = (Bucket::default(), Randomness::from_seed(1));
         let describe_chunk = |chunk: Option<Chunk>| {
-            chunk.map(|it| (it.0.compute_hash(&mut Vec::new()), it.0.encode_content()))
+            chunk.map(|chunk| (chunk.0.compute_hash(&mut Vec::new()), chunk.0.encode_content()))
         };
         let boundaries = [IDS_PER_PAGE, 256, SEGMENT_LENGTH, CHUNK_LENGTH, 2 * CHUNK_LENGTH];
-        for length in boundaries.into_iter().flat_map(|it| it - 1..=it + 1) {
+        for length in boundaries.into_iter().flat_map(|boundary| boundary - 1..=boundary + 1) {
             for index in vector.get_length()..length {
                 let item = (TransactionId(randomness.sample_bytes()), Position(index as u64 * 3));
                 bucket.push_ids(&[item.0], item.1);

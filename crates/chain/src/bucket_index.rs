@@ -1,6 +1,6 @@
 //! The index from ids to the items of one [`Bucket`].
 //!
-//! It stores 32-bit fingerprints instead of ids, and confirms each candidate in the bucket. So it may
+//! The index stores 32-bit fingerprints instead of ids, and confirms each candidate in the bucket. So it may
 //! hold more entries than an earlier state of the bucket has items, and its seed affects no result.
 
 use std::hash::{BuildHasher, RandomState};

@@ -188,8 +188,9 @@ impl SnapshotBuilder {
         let Manifest { genesis_hash, head, freeze_block_hash, queue_offset, .. } = manifest;
         let (epoch_chunk, chunks) =
             (epoch_chunk?, ApplicationChunks { value: value?, queue, queue_offset, table });
-        let buckets =
-            buckets.into_iter().map(|(key, it)| Some((key, Arc::new(Bucket::from_chunks(it)?))));
+        let buckets = buckets
+            .into_iter()
+            .map(|(key, chunks)| Some((key, Arc::new(Bucket::from_chunks(chunks)?))));
         let state = Snapshot {
             genesis_hash,
             parameters: manifest.parameters.clone(),

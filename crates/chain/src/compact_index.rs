@@ -74,7 +74,9 @@ mod tests {
                 (0..length).map(|_| randomness.sample_u64() as u32).collect();
             let (index, mut candidate_count) = (CompactIndex::new(7, &fingerprints), 0);
             for (fingerprint, item_index) in fingerprints.iter().zip(7..) {
-                assert!(index.iter_candidates(*fingerprint).any(|it| it == item_index));
+                assert!(
+                    index.iter_candidates(*fingerprint).any(|candidate| candidate == item_index)
+                );
                 candidate_count += index.iter_candidates(*fingerprint).count();
             }
             assert!(candidate_count <= length + length / 100, "{candidate_count} for {length}");

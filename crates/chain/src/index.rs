@@ -1,9 +1,9 @@
 //! A hash index from 32-byte keys to the indices of items that are stored elsewhere.
 //!
-//! It stores no keys: it returns candidates, which the caller compares. So it may hold more
+//! The index stores no keys: it returns candidates, which the caller compares. So it may hold more
 //! entries than the caller has items, and its random seed never affects a result.
 //!
-//! It grows by linear hashing over shards, so one insertion moves at most one shard.
+//! The index grows by linear hashing over shards, so one insertion moves at most one shard.
 
 use std::hash::{BuildHasher, Hasher, RandomState};
 use std::ops::Range;
@@ -111,7 +111,10 @@ impl HashIndex {
     /// their cache misses overlap.
     pub fn list_candidates<'a>(&self, keys: impl Iterator<Item = &'a [u8; 32]>) -> Vec<usize> {
         let fingerprints: Vec<_> = keys.map(|key| self.compute_fingerprint(key)).collect();
-        fingerprints.into_iter().filter_map(|it| self.iter_candidates(it).next()).collect()
+        fingerprints
+            .into_iter()
+            .filter_map(|fingerprint| self.iter_candidates(fingerprint).next())
+            .collect()
     }
 
     /// Inserts the items in `indices`. `iter_keys` yields the keys from an item index on.

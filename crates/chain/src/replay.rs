@@ -35,7 +35,8 @@ pub struct ReplayIndex {
 
 impl ReplayIndex {
     pub fn new(buckets: &Buckets, parameters: &Parameters) -> Self {
-        let mut indexes: Vec<_> = buckets.values().map(|it| (it, BucketIndex::default())).collect();
+        let mut indexes: Vec<_> =
+            buckets.values().map(|bucket| (bucket, BucketIndex::default())).collect();
         let id_count = buckets.values().map(|bucket| bucket.get_length()).sum();
         process_in_parallel(&mut indexes, id_count, |_, part| {
             part.iter_mut().for_each(|(bucket, index)| *index = BucketIndex::new(bucket));

@@ -1,6 +1,6 @@
 //! A map from text keys to bytes that proves a key's value or its absence.
 //!
-//! It is the table of an application. Each page has one slot, which is vacant or holds a row. A row
+//! The map is the table of an application. Each page has one slot, which is vacant or holds a row. A row
 //! names the next larger key, so it also proves that no key lies between the two. The row of the empty
 //! key starts that list. A new row takes the first vacant slot, so the table has one slot more than the
 //! highest number of keys so far.
@@ -29,7 +29,7 @@ pub enum StateMapError {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Row {
     key: Arc<str>,
-    /// It is empty in the row of the largest key.
+    /// `next_key` is empty in the row of the largest key.
     next_key: Arc<str>,
     value: Arc<[u8]>,
 }

@@ -163,7 +163,7 @@ impl<T: Storable, const N: usize> Node<T, N> {
     }
 
     /// Returns the subtree of `target_height` that holds item `index` of this subtree of `height`.
-    /// It unshares the path, and extends it if `index` is the item count.
+    /// The call unshares the path, and extends it if `index` is the item count.
     fn make_descendant_mut(&mut self, height: u32, index: usize, target_height: u32) -> &mut Self {
         (target_height + 1..height + 1).rev().fold(self, |node, height| {
             let Node::Branch(branch) = node else { unreachable!("pages have height 0") };

@@ -181,7 +181,9 @@ fn documented_commands_run_a_network_from_ceremony_to_receipt() {
     let words = words.filter(|name| {
         !["handoff_store_has_error", "handoff_store_damaged_entries"].contains(name)
     });
-    for name in words.filter(|it| it.starts_with("handoff_") && !incident_metrics.contains(it)) {
+    for name in
+        words.filter(|word| word.starts_with("handoff_") && !incident_metrics.contains(word))
+    {
         assert!(metrics.contains(&format!("\n{name}")), "an alert uses the unknown metric {name}");
     }
 

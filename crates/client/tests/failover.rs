@@ -539,7 +539,7 @@ async fn a_silent_node_is_abandoned_after_unknown_account() {
     let refusal = Behavior::Refuse(ErrorCode::UnknownAccount);
     for behaviors in [[Behavior::Pause, refusal], [refusal, Behavior::Pause]] {
         let (_nodes, client) = start_nodes(behaviors).await;
-        // It is below the timeout of one request.
+        // The timeout is below the timeout of one request.
         let client = client.with_timeout(Duration::from_secs(14));
         let result = client.submit_transaction(&build_transaction(0)).await;
         let Err(SubmitError::Unresolved(error)) = result else { panic!("{result:?}") };
@@ -561,7 +561,7 @@ async fn several_nodes_that_are_known_to_be_silent_do_not_delay_unknown_account(
     // The hedged commits make both paused nodes suspect.
     submit_sequentially(&client, 6).await;
     nodes[0].behavior.send_replace(Behavior::Refuse(ErrorCode::UnknownAccount));
-    // It is below the timeout of one request.
+    // The timeout is below the timeout of one request.
     let client = client.with_timeout(Duration::from_secs(14));
     for nonce in 0..4 {
         let result = client.submit_transaction(&build_transaction(nonce)).await;

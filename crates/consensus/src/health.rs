@@ -15,23 +15,23 @@ const PING_TIMEOUT: Duration = Duration::from_secs(2);
 /// What this node has observed of one validator. Each time is that of the latest such event.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct PeerRecord {
-    /// It took part in consensus, by a message or by a signature in a sum.
+    /// The validator took part in consensus, by a message or by a signature in a sum.
     pub active_at: Option<Duration>,
-    /// It answered a ping, and was able to lead.
+    /// The validator answered a ping, and was able to lead.
     pub answered_at: Option<Duration>,
     /// The time of the first ping since it last answered that it can sign, and the number of those pings.
     pub unanswered_pings: Option<(Duration, u8)>,
     /// This node replaced it as an aggregator.
     pub failed_at: Option<Duration>,
-    /// It complained to this node, or sent it a vote past its aggregators.
+    /// The validator complained to this node, or sent it a vote past its aggregators.
     pub bypassed_at: Option<Duration>,
     /// How long its votes usually wait for its threads and its disk, by its own announcement.
     pub vote_delay: Duration,
     /// A leader ended a term early for it.
     pub abstained_at: Option<Duration>,
-    /// It has sent an invalid certificate or relayed proposal, so this node does not depend on it.
+    /// The validator has sent an invalid certificate or relayed proposal, so this node does not depend on it.
     pub is_distrusted: bool,
-    /// It has sent an invalid signature, so all but its pongs are ignored while it keeps its key.
+    /// The validator has sent an invalid signature, so all but its pongs are ignored while it keeps its key.
     pub has_invalid_signature: bool,
 }
 

@@ -32,7 +32,7 @@ crate::define_bytes!(
     48
 );
 
-/// It covers both votes on each block of a leader's window.
+/// The limit covers both votes on each block of a leader's window.
 const MAX_RECENT_MESSAGES: usize = 64;
 
 /// Hashes `message` to the curve. A validator signs a vote and then verifies sums of signatures on

@@ -47,7 +47,9 @@ fn start_proxy(signer_address: SocketAddr, round_trip: Duration) -> Result<Socke
         std::io::Result::Ok(())
     };
     // A node connects again if its signer is not listening yet.
-    std::thread::spawn(move || listener.incoming().flatten().for_each(|it| _ = connect_node(it)));
+    std::thread::spawn(move || {
+        listener.incoming().flatten().for_each(|stream| _ = connect_node(stream))
+    });
     Ok(address)
 }
 
@@ -110,7 +112,8 @@ async fn measure_setup(
         latencies_ms.push(submitted_at.elapsed().as_secs_f64() * 1000.0);
     }
     latencies_ms.sort_by(f64::total_cmp);
-    let setup = round_trip_ms.map_or("local keys".into(), |it| format!("signers, +{it} ms"));
+    let setup =
+        round_trip_ms.map_or("local keys".into(), |delay_ms| format!("signers, +{delay_ms} ms"));
     println!(
         "{setup:16} transfer p50 {:5.1} ms, p90 {:5.1} ms; means: block {:5.1} ms, signer {:5.1} ms",
         latencies_ms[TRANSFER_COUNT / 2],

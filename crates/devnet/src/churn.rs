@@ -206,7 +206,8 @@ impl<P: NodePool> Churn<P> {
         let effective_epoch = match outcome {
             Outcome::StakeChanged { effective_epoch } => effective_epoch,
             Outcome::Displaced { effective_epoch, account } => {
-                for displaced in self.network.list_nodes().iter().filter(|it| it.account == account)
+                for displaced in
+                    self.network.list_nodes().iter().filter(|node| node.account == account)
                 {
                     displaced.membership.lock().record_displacement(effective_epoch, position);
                 }

@@ -45,7 +45,8 @@ impl LocalSigner {
         node_config.write(&node_path, WriteMode::Replace)?;
 
         let arguments = ["signer".into(), "run".into(), "--config".into(), path];
-        let command = program.iter().chain(&arguments).map(|it| it.to_str().map(str::to_owned));
+        let command =
+            program.iter().chain(&arguments).map(|argument| argument.to_str().map(str::to_owned));
         let command = command.collect::<Option<_>>().context("a path is not UTF-8")?;
         Ok(Self { directory, address, command, process: Mutex::default() })
     }

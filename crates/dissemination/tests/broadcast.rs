@@ -32,7 +32,7 @@ fn count_deliveries(
     let Broadcast { manifest, mut duties, shards } =
         plan_broadcast(BLOCK_HASH, payload.clone(), localities, Some(0));
     let mut assemblers = BTreeMap::<_, Assembler>::new();
-    for peer in localities.concat().into_iter().filter(|it| !failed_peers.contains(it)) {
+    for peer in localities.concat().into_iter().filter(|peer| !failed_peers.contains(peer)) {
         let (assembler, duties) = (assemblers.entry(peer).or_default(), duties.remove(&peer));
         assert!(assembler.begin_assembly(
             BLOCK_HASH,

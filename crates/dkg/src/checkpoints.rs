@@ -43,7 +43,7 @@ impl CheckpointQueue {
 /// The newest local checkpoint, while no signed one is as high.
 struct Unsigned {
     height: Height,
-    /// It is `None` until the epoch's first local checkpoint.
+    /// `checkpoint` is `None` until the epoch's first local checkpoint.
     checkpoint: Option<Checkpoint>,
     part: Option<Message>,
     backoff: Backoff,

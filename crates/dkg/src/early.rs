@@ -67,7 +67,10 @@ mod tests {
             buffer.insert(&sender, ReceivedMessage { peer, envelope, size_bytes: 1 << 20 });
         }
         let messages: Vec<_> = buffer.take_messages().collect();
-        assert_eq!(messages.iter().map(|it| it.size_bytes).sum::<usize>(), MAX_TOTAL_BYTES);
+        assert_eq!(
+            messages.iter().map(|message| message.size_bytes).sum::<usize>(),
+            MAX_TOTAL_BYTES
+        );
         assert!(messages.iter().any(|message| message.envelope.epoch == Epoch(1000)));
     }
 }

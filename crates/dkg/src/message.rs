@@ -61,7 +61,7 @@ pub enum Message {
         session_id: Hash,
         transcript_hash: Hash,
         signature: Option<ConsensusSignature>,
-        /// It accompanies `signature` if the sender supports the version that the freeze selected.
+        /// `confirmation` accompanies `signature` if the sender supports the version that the freeze selected.
         confirmation: Option<ConsensusSignature>,
     },
     /// From the first collectors to every peer while a phase is late. Only diagnostics use it.

@@ -204,7 +204,10 @@ impl Participant {
     ) {
         let Some(state) = &mut self.state else { return };
         if bytes.len() > state.get_max_message_bytes(peer)
-            || peer.get_identities().iter().any(|it| self.local.excluded_identities.contains(it))
+            || peer
+                .get_identities()
+                .iter()
+                .any(|identity| self.local.excluded_identities.contains(identity))
         {
             return;
         }

@@ -1,6 +1,6 @@
 //! The role of a relay among the dealers: adds the dealings of its group into one partial sum.
 //!
-//! It sends the sum once it holds dealings from 2/3 of the reachable members, so it waits for no
+//! A relay sends the sum once it holds dealings from 2/3 of the reachable members, so it waits for no
 //! paused one. An aggregator that lacks stake requests the sum of whatever the relay holds by then.
 //! The relay verifies each sum, since aggregators blame it for an invalid one.
 

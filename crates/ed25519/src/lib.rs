@@ -76,7 +76,8 @@ pub fn has_small_order(public_key: &[u8; 32]) -> bool {
         canonical.into_iter().chain(non_canonical).map(clear_sign_bit).collect()
     });
     // The first comparison nearly always fails, and needs no call to `memcmp`.
-    let is_match = |it: &[u8; 32]| it[..8] == public_key[..8] && *it == clear_sign_bit(*public_key);
+    let is_match =
+        |known: &[u8; 32]| known[..8] == public_key[..8] && *known == clear_sign_bit(*public_key);
     COORDINATES.iter().any(is_match)
 }
 

@@ -10,7 +10,8 @@ const CHILD_VARIABLE: &str = "HANDOFF_TEST_CHILD";
 #[test]
 fn the_environment_limits_the_backends() {
     if std::env::var_os(CHILD_VARIABLE).is_some() {
-        let backends: Vec<_> = Backend::ALL.into_iter().filter(|it| it.is_allowed()).collect();
+        let backends: Vec<_> =
+            Backend::ALL.into_iter().filter(|backend| backend.is_allowed()).collect();
         let limit = SimdLimit::read_environment().map_err(|error| error.to_string());
         println!("{backends:?} {limit:?}");
         return;

@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p handoff-engine --example snapshot_scale -- DIRECTORY ACCOUNTS RATE EXPIRY_MS`
 //!
-//! It runs the node's snapshot actor at its mean interval, without consensus and in chain time. It stops
+//! The benchmark runs the node's snapshot actor at its mean interval, without consensus and in chain time. It stops
 //! when the next base is due, so the load is the slowest one. `DIRECTORY` needs 1.6 times the state.
 
 use std::error::Error;

@@ -105,9 +105,10 @@ impl Archive {
             blobs.put(summary.transcript_hash, &encode(&epoch_state.transcript))?;
         }
         if self.remaining_before_snapshot == 0 {
-            let signed_height = self.checkpoints.iter().map(|it| it.checkpoint.height).max();
-            push_unmatched(&mut self.candidates, snapshot.clone(), |it| {
-                Some(it.get_head().height) < signed_height
+            let signed_height =
+                self.checkpoints.iter().map(|signed| signed.checkpoint.height).max();
+            push_unmatched(&mut self.candidates, snapshot.clone(), |candidate| {
+                Some(candidate.get_head().height) < signed_height
             });
         }
         self.new_snapshot = Some(snapshot);
@@ -115,8 +116,8 @@ impl Archive {
     }
 
     pub fn add_checkpoint(&mut self, signed: SignedCheckpoint) {
-        push_unmatched(&mut self.checkpoints, signed, |it| {
-            it.checkpoint.height < self.executed_height
+        push_unmatched(&mut self.checkpoints, signed, |queued| {
+            queued.checkpoint.height < self.executed_height
         });
     }
 
@@ -135,7 +136,8 @@ impl Archive {
     fn find_signed_candidate(&self) -> Option<SignedSnapshot> {
         self.candidates.iter().rev().find_map(|snapshot| {
             let height = snapshot.get_head().height;
-            let signed = self.checkpoints.iter().find(|it| it.checkpoint.height == height)?;
+            let signed =
+                self.checkpoints.iter().find(|signed| signed.checkpoint.height == height)?;
             Some(SignedSnapshot { snapshot: snapshot.clone(), checkpoint: signed.clone() })
         })
     }

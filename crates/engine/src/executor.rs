@@ -1,6 +1,6 @@
 //! The actor that executes committed blocks, so that a large block delays no vote.
 //!
-//! It owns the only writable state. Each job gets exactly one result, and the replica posts the
+//! The executor owns the only writable state. Each job gets exactly one result, and the replica posts the
 //! next job only after that. A result that contradicts the stored log stops the node instead, before
 //! any of it is acknowledged or journaled.
 
@@ -23,7 +23,7 @@ pub struct BlockOutcome {
 }
 
 pub struct ExecutionResult {
-    /// It is empty after [`ExecutorInput::Install`].
+    /// `outcomes` is empty after [`ExecutorInput::Install`].
     pub outcomes: Vec<BlockOutcome>,
     pub chain: ChainReader,
 }

@@ -42,7 +42,7 @@ impl StakeFunds for Rows {
         self.set_balance(account, self.get_balance(account).0 - amount.0);
     }
 
-    /// It cannot overflow, since the supply fits `u128`.
+    /// The balance cannot overflow, since the supply fits `u128`.
     fn credit_stake(&mut self, account: &AccountId, amount: Amount) {
         self.set_balance(account, self.get_balance(account).0 + amount.0);
     }

@@ -71,7 +71,7 @@ impl ValidatorPolicy for LegacyStore {
 pub struct LegacyStore {
     membership: Arc<Hashed<Membership>>,
     rows: Rows,
-    /// It is derived from `rows`. It also covers the rows of later clones, which `find_row` skips.
+    /// The index is derived from `rows`. It also covers the rows of later clones, which `find_row` skips.
     index: Arc<RwLock<HashIndex>>,
 }
 
@@ -141,7 +141,7 @@ impl Application for LegacyStore {
 }
 
 impl Queries for LegacyStore {
-    /// It also finds the invalid keys that blocks of earlier releases stored.
+    /// The query also finds the invalid keys that blocks of earlier releases stored.
     fn query_state(&self, key: &str) -> Option<String> {
         self.find_row(&pad_key(key)?).map(|(_, value)| value.into())
     }

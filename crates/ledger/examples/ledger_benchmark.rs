@@ -19,11 +19,12 @@ const EVICTION_BYTES: usize = 64 << 20;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments: Vec<_> = std::env::args().collect();
-    let parse = |index: usize, default| arguments.get(index).map_or(Ok(default), |it| it.parse());
+    let parse =
+        |index: usize, default| arguments.get(index).map_or(Ok(default), |text| text.parse());
     let (account_count, rate, seconds): (u64, u64, u64) =
         (parse(1, 100_000)?, parse(2, 4000)?, parse(3, 40)?);
     let [is_cold, has_reads, is_uniform] =
-        ["cold", "reads", "uniform"].map(|flag| arguments.iter().any(|it| it == flag));
+        ["cold", "reads", "uniform"].map(|flag| arguments.iter().any(|argument| argument == flag));
     let mut eviction_buffer = vec![0u8; if is_cold { EVICTION_BYTES } else { 0 }];
 
     let mut chain = TestChain::with_current_rules(account_count, build_parameters());

@@ -8,7 +8,7 @@ use crate::queries::get_ledger;
 
 /// Returns the balance of `account` with its proof, or `None` if it has never been credited.
 ///
-/// It costs as much as [`Snapshot::compute_checkpoint`].
+/// The proof costs as much as [`Snapshot::compute_checkpoint`].
 pub fn prove_balance(state: &Snapshot, account: &AccountId) -> Option<(Amount, TableProof)> {
     let accounts = &get_ledger(state).accounts;
     let (item_index, balance) = accounts.find_account(account)?;

@@ -58,7 +58,7 @@ impl Ledger {
         Cow::Owned(fees)
     }
 
-    /// It runs before each block with later rules, and changes the state only before the first.
+    /// The migration runs before each block with later rules, and changes the state only before the first.
     pub(crate) fn migrate_state(&mut self, context: &ExecutionContext) {
         if let Cow::Owned(fees) = self.get_fees(context) {
             Arc::make_mut(&mut self.records).fees = fees;
@@ -66,7 +66,7 @@ impl Ledger {
         }
     }
 
-    /// It runs before each block of revision 4, and changes the state only before the first.
+    /// The migration runs before each block of revision 4, and changes the state only before the first.
     pub(crate) fn migrate_to_revision_4(&mut self, state: &EpochState) {
         if !self.records.has_migrated_owners {
             Arc::make_mut(&mut self.records).has_migrated_owners = true;

@@ -82,7 +82,7 @@ impl BorshSerialize for LedgerValue {
     }
 }
 
-/// It reads to the end of the input.
+/// The decoder reads to the end of the input.
 impl BorshDeserialize for LedgerValue {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let pending_set = BorshDeserialize::deserialize_reader(reader)?;

@@ -27,7 +27,7 @@ struct Sender {
     limit_count: usize,
 }
 
-/// It has only the senders with a transfer that this node has sent and not resolved.
+/// The map has only the senders with a transfer that this node has sent and not resolved.
 #[derive(Default)]
 pub(crate) struct LoggedDebits(HashMap<AccountPrefix, Sender>);
 

@@ -24,7 +24,7 @@ pub struct FlowTuning {
     pub unstaked_resend_length: usize,
     /// The limit of the unverified items, and separately of the verified ones. It covers two copies
     /// of all credits at 100,000 transfers/s. Each lane may still hold one base credit.
-    /// It also limits the large transactions of this node's clients.
+    /// The limit also limits the large transactions of this node's clients.
     pub max_queue_bytes: usize,
     /// The limit of one lane, which covers a node's 20,000 pending transfers.
     pub max_lane_bytes: usize,

@@ -223,7 +223,8 @@ impl Model for ResumeModel {
             );
         }
         states.retain(|state| {
-            let has_block = |it: &&Validator| it.journaled_height >= state.checkpoint_height;
+            let has_block =
+                |validator: &&Validator| validator.journaled_height >= state.checkpoint_height;
             let voter_count = state.validators.iter().filter(has_block).count();
             if self.is_intact { voter_count >= QUORUM_SIZE } else { voter_count == 0 }
         });
@@ -271,7 +272,10 @@ impl Model for ResumeModel {
                     .all(|answer| model.can_resume(*state, *answer))
             }),
             false => Property::<Self>::always(EVIDENCE_PREVENTS_RESUME, |_, state| {
-                !state.validators.iter().any(|it| it.has_resumed && it.is_informed)
+                !state
+                    .validators
+                    .iter()
+                    .any(|validator| validator.has_resumed && validator.is_informed)
             }),
         };
         vec![coverage, invariant]

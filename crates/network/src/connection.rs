@@ -36,7 +36,7 @@ const MAX_BATCHES_PER_TURN: usize = 4;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Control {
-    /// It is answered by [`Control::Pong`].
+    /// The request is answered by [`Control::Pong`].
     Ping,
     /// Replaces the sender's identities and its [lease number](crate::Settings::lease_number).
     Identities {

@@ -104,7 +104,7 @@ impl Table {
 pub(crate) struct Mesh {
     pub(crate) settings: Settings,
     pub(crate) keyring: ArcSwap<Keyring>,
-    /// It is stored before `keyring`, and loaded after it.
+    /// `lease_number` is stored before `keyring`, and loaded after it.
     pub(crate) lease_number: AtomicU64,
     pub(crate) program: Program,
     pub(crate) instance_id: u128,

@@ -6,17 +6,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Activity {
     Committing,
-    /// It can vote, but sees no commits.
+    /// The validator can vote, but sees no commits.
     Waiting,
-    /// It has restarted, and may resume from its safety record.
+    /// The validator has restarted, and may resume from its safety record.
     Recovering,
     AwaitingNonce,
     CatchingUp,
     /// Its disk or its replica makes no progress.
     Stalled,
-    /// It is a validator that has recovered, but signs no prepare votes.
+    /// This node is a validator that has recovered, but signs no prepare votes.
     NotVoting,
-    /// It has restarted without a witness, and its operator has not run `handoff confirm-intact`.
+    /// The validator has restarted without a witness, and its operator has not run `handoff confirm-intact`.
     AwaitingConfirmation,
     /// Its program lacks the chain's protocol version.
     Outdated,

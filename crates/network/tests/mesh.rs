@@ -334,7 +334,8 @@ fn later_address_is_tried_after_a_silent_one_and_a_wrong_one() {
     let (second, impostor) = (start_node(2, |_| {}), start_node(3, |_| {}));
     let mut addresses = vec![silent.local_addr().unwrap()];
     addresses.extend([&impostor, &second].map(|node| node.network.get_local_address()));
-    let first = start_node(1, |it| it.resolve_name = Arc::new(move |_| Ok(addresses.clone())));
+    let first =
+        start_node(1, |config| config.resolve_name = Arc::new(move |_| Ok(addresses.clone())));
     first.network.set_peers(vec![(second.identity, "second.invalid:1".into())]);
     first.wait_for_peer(&second);
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use handoff_types::{ClockReading, Time};
 use rustix::time::{ClockId, clock_gettime};
 
-/// It includes a suspension of the machine, so network time is right at once after one.
+/// This clock includes a suspension of the machine, so network time is right at once after one.
 #[cfg(target_os = "linux")]
 const UPTIME_CLOCK: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]

@@ -49,7 +49,7 @@ pub enum ReadError {
 pub struct Latest {
     /// The state at the last checkpoint height. Only for immutable facts.
     pub snapshot: watch::Sender<Option<Snapshot>>,
-    /// It may be ahead of the local history.
+    /// The checkpoint may be ahead of the local history.
     pub checkpoint: watch::Sender<Option<SignedCheckpoint>>,
     /// The size to which the history extends.
     pub archived_log_size: watch::Sender<u64>,

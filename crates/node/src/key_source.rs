@@ -148,7 +148,7 @@ impl KeySource {
     }
 }
 
-/// It has a thread of its own, because the file system may hang. An unusable key file leaves the
+/// The watcher has a thread of its own, because the file system may hang. An unusable key file leaves the
 /// previous keys in use.
 fn reload_keys(mut watcher: KeyFileWatcher, node: &Node, keyring: &watch::Sender<Option<Keyring>>) {
     while !keyring.is_closed() {

@@ -19,7 +19,7 @@ use crate::key_retention::retain_named_keys;
 pub(crate) struct NodeKeys {
     /// The content of the key file, which may be the signer's.
     loaded: Keyring,
-    /// It is [`LeaseState::Undecided`] without a remote signer.
+    /// `lease` is [`LeaseState::Undecided`] without a remote signer.
     lease: LeaseState,
     /// A standby follows the chain as an observer, with this key in place of the validator's.
     standby_keyring: Keyring,

@@ -59,7 +59,7 @@ fn reload_keys(
         let error = result
             .map(|file| load_seeds(service, &file.seeds, marker_directory))
             .err()
-            .map(|it| it.to_string());
+            .map(|error| error.to_string());
         if let Some(error) = error.as_ref().filter(|_| error != logged_error) {
             tracing::error!(error, "the key file is unusable, so the previous keys stay in use");
             service.set_key_file_error(error.clone());

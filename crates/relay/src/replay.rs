@@ -63,7 +63,8 @@ impl ReplayWindow {
 
     /// Checks the part of `sequences` that has not left the window.
     pub fn has_missing(&self, sequences: &Range<u64>) -> bool {
-        (sequences.start.max(self.get_start())..sequences.end).any(|it| self.is_missing(it))
+        (sequences.start.max(self.get_start())..sequences.end)
+            .any(|sequence| self.is_missing(sequence))
     }
 }
 

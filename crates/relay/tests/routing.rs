@@ -67,7 +67,8 @@ impl Graph {
             now: Duration::ZERO,
             randomness: Randomness::from_seed(seed),
         };
-        graph.routers = (0..node_count).map(|it| graph.create_router(it, GENESIS_HASH)).collect();
+        graph.routers =
+            (0..node_count).map(|index| graph.create_router(index, GENESIS_HASH)).collect();
         graph
     }
 
@@ -103,7 +104,8 @@ impl Graph {
                 router.handle_packet(&create_peer(sender), &bytes, self.now);
             }
         }
-        let find_index = |key: &PublicKey| self.identities.iter().position(|it| it == key).unwrap();
+        let find_index =
+            |key: &PublicKey| self.identities.iter().position(|identity| identity == key).unwrap();
         for (index, router) in self.routers.iter_mut().enumerate() {
             router.poll(|peer| self.links.contains(&(index, find_index(peer))), self.now);
             for output in router.take_outputs() {
@@ -138,11 +140,18 @@ impl Graph {
         self.run_for(STEP * (MAX_RELAYS as u32 + 2));
         let peer = Peer::new([self.identities[origin]]);
         let message = Output::Message { peer, channel: Channel::Keys, bytes: MESSAGE.into() };
-        self.events.iter().filter(|(index, it)| *index == destination && *it == message).count()
+        self.events
+            .iter()
+            .filter(|(index, event)| *index == destination && *event == message)
+            .count()
     }
 
     fn find_last_message(&self, sender: usize) -> Packet {
-        self.sent_packets.iter().rfind(|it| it.0 == sender && has_message(it)).unwrap().clone()
+        self.sent_packets
+            .iter()
+            .rfind(|packet| packet.0 == sender && has_message(packet))
+            .unwrap()
+            .clone()
     }
 
     /// Returns the number of messages that `packet` delivers.
@@ -150,7 +159,7 @@ impl Graph {
         self.events.clear();
         self.in_flight.push_back(packet);
         self.run_for(STEP * 4);
-        self.events.iter().filter(|(_, it)| matches!(it, Output::Message { .. })).count()
+        self.events.iter().filter(|(_, event)| matches!(event, Output::Message { .. })).count()
     }
 }
 
@@ -274,7 +283,7 @@ fn origin_past_its_budget_does_not_displace_another_origin_or_channel() {
     graph.routers[1].send_message(&destination, Channel::Consensus, MESSAGE);
     graph.routers[2].send_message(&destination, Channel::Sync, MESSAGE);
     graph.run_for(STEP * 4);
-    let forwarded: Vec<_> = graph.sent_packets.iter().filter(|it| it.0 == 0).collect();
+    let forwarded: Vec<_> = graph.sent_packets.iter().filter(|packet| packet.0 == 0).collect();
     assert_eq!(forwarded.iter().filter(|packet| packet.2.len() > 1 << 20).count(), 8);
     assert_eq!(forwarded.iter().filter(|packet| has_message(packet)).count(), 2);
 }
@@ -319,7 +328,7 @@ fn start_halves() -> Graph {
 fn probes_of_many_routes_leave_room_for_messages_on_their_only_link() {
     let mut graph = start_halves();
     graph.send_messages(5, 15, 40);
-    let messages = graph.events.iter().filter(|(_, it)| matches!(it, Output::Message { .. }));
+    let messages = graph.events.iter().filter(|(_, event)| matches!(event, Output::Message { .. }));
     assert_eq!(messages.count(), 40);
     assert!(!graph.events.iter().any(|(_, event)| matches!(event, Output::Unreachable(_))));
     assert_eq!(graph.routers.iter().flat_map(Router::iter_routes).count(), 2 * (10 * 10 - 1));

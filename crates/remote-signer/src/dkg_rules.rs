@@ -71,7 +71,7 @@ impl State {
 }
 
 impl SigningService {
-    /// It may take as long as the verification of a transcript, but delays a vote by one sync at most.
+    /// The request may take as long as the verification of a transcript, but delays a vote by one sync at most.
     pub fn answer_dkg_request(&self, request: DkgRequest) -> io::Result<Response> {
         let result = match request {
             DkgRequest::LoadTranscript { session, transcript } => {
@@ -95,7 +95,8 @@ impl SigningService {
     fn find_transcript(&self, id: TranscriptId) -> Result<Arc<LoadedTranscript>, Failure> {
         let mut transcripts = self.transcripts.lock();
         let index = transcripts.iter().position(|loaded| loaded.id == id);
-        let loaded = index.and_then(|it| transcripts.remove(it)).ok_or(Failure::Missing(id))?;
+        let loaded =
+            index.and_then(|index| transcripts.remove(index)).ok_or(Failure::Missing(id))?;
         transcripts.push_back(loaded.clone());
         Ok(loaded)
     }
@@ -231,7 +232,9 @@ impl SigningService {
                 check_hash("statement", entered.statement_hash, statement_hash)?;
             }
             let endorsement = (statement.epoch, statement_hash);
-            if record.last_endorsement.is_some_and(|it| it != endorsement && it.0 >= endorsement.0)
+            if record
+                .last_endorsement
+                .is_some_and(|last| last != endorsement && last.0 >= endorsement.0)
             {
                 return Err(Refusal::Conflict("handoff statement").into());
             }

@@ -49,7 +49,7 @@ pub struct LeaseRequest {
     /// Only the operator's commands and the log use it.
     pub node_name: String,
     pub role: NodeRole,
-    /// It is `None` while the node loads its state.
+    /// `progress` is `None` while the node loads its state.
     pub progress: Option<NodeProgress>,
 }
 
@@ -74,7 +74,7 @@ pub struct NodeProgress {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Lease {
-    /// It rises with each change of the holder's process.
+    /// The number rises with each change of the holder's process.
     pub number: u64,
     pub generation_number: u64,
     /// The signer's record, if it has had a standby. Its `covered_keys` are those of the last offer.
@@ -99,7 +99,7 @@ pub enum ConsensusRequest {
     /// live epochs.
     Follow {
         lineage: Lineage,
-        /// It is needed if the signer has signed a history that `lineage` discards.
+        /// `recovery_proof` is needed if the signer has signed a history that `lineage` discards.
         recovery_proof: Option<RecoveryProof>,
         handoffs: Vec<SignedHandoff>,
         epochs: Vec<EpochStart>,

@@ -52,12 +52,12 @@ impl From<&HandoffStatement> for TrustedEpoch {
     }
 }
 
-/// It covers all keys of the signer together.
+/// The record covers all keys of the signer together.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SignerRecord {
     pub genesis_hash: Hash,
     pub newest_epoch: TrustedEpoch,
-    /// It may still be live.
+    /// That epoch may still be live.
     pub previous_epoch: Option<TrustedEpoch>,
     pub safety: SafetyRecord,
     /// The epoch entered and the hash of the last statement that was endorsed.
@@ -138,7 +138,7 @@ pub fn encode_first_record(genesis: &Genesis) -> Result<Vec<u8>, GenesisError> {
     Ok([encode_slot(0, &record), encode_slot(1, &record)].concat())
 }
 
-/// It holds an exclusive lock on the file, so two signers cannot share a record.
+/// This value holds an exclusive lock on the file, so two signers cannot share a record.
 pub struct RecordFile {
     file: File,
     path: PathBuf,

@@ -26,7 +26,7 @@ pub(crate) struct RemoteKeys {
     link: Arc<Link>,
 }
 
-/// It holds only public data.
+/// This value holds only public data.
 struct RemoteShares {
     session: KeySession,
     transcript: Transcript,
@@ -56,8 +56,9 @@ impl Link {
                 Response::MissingTranscript(id) => id,
                 response => return Ok(response),
             };
-            let index =
-                unsent.iter().position(|(session, it)| TranscriptId::new(session, it) == id);
+            let index = unsent
+                .iter()
+                .position(|(session, transcript)| TranscriptId::new(session, transcript) == id);
             let (session, transcript) = unsent.remove(index.ok_or(NotSigned)?);
             let (session, transcript) = (session.clone(), transcript.clone());
             self.send_dkg_request(DkgRequest::LoadTranscript { session, transcript })?;

@@ -30,7 +30,7 @@ use crate::server::LogLimiter;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
-/// It allows for the verification of the largest transcript on a slow machine.
+/// The timeout allows for the verification of the largest transcript on a slow machine.
 const DKG_ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 /// A signer with a slow disk still answers heartbeats, so the fault of a vote that timed out lasts
 /// until the next signature, or this long.
@@ -237,10 +237,17 @@ impl<'a> Session<'a> {
                 }
             }
             self.handle_response(state, waiter, response, sent_at.elapsed())?;
-            let key_file_error = state.status.as_ref().and_then(|it| it.key_file_error.as_ref());
-            let fault = (key_file_error.map(|it| format!("its key file is unusable: {it}")))
-                .or(state.follow_refusal.as_ref().map(|it| format!("it refuses this epoch: {it}")))
-                .or(state.vote_refusal.as_ref().map(|it| format!("it refuses to vote: {it}")));
+            let key_file_error =
+                state.status.as_ref().and_then(|status| status.key_file_error.as_ref());
+            let fault = (key_file_error.map(|cause| format!("its key file is unusable: {cause}")))
+                .or(state
+                    .follow_refusal
+                    .as_ref()
+                    .map(|cause| format!("it refuses this epoch: {cause}")))
+                .or(state
+                    .vote_refusal
+                    .as_ref()
+                    .map(|cause| format!("it refuses to vote: {cause}")));
             let status = &mut *self.link.status.lock();
             status.is_refusing = state.follow_refusal.is_some() || state.vote_refusal.is_some();
             let is_slow = status.timed_out_at > status.signed_at
@@ -327,7 +334,8 @@ impl<'a> Session<'a> {
             (Waiter::IdentityKeys, Response::IdentityKeys(identities))
                 if (1..=MAX_KEYRING_KEYS).contains(&identities.len()) =>
             {
-                let keys = identities.iter().map(|it| RemoteKeys::new(it, self.link.clone()));
+                let keys =
+                    identities.iter().map(|identity| RemoteKeys::new(identity, self.link.clone()));
                 self.keyring.send_replace(Some(keys.collect()));
             }
             _ => return Err(io::Error::other("a response does not match its request")),

@@ -61,7 +61,7 @@ impl From<&ValidatorSet> for StakeTotals {
 #[derive(Clone, Copy, Debug)]
 pub struct LocalView<'a> {
     pub stall_timeout: Duration,
-    /// It is `None` unless the record covers a key of the current set that has yet to recover.
+    /// `own_answer` is `None` unless the record covers a key of the current set that has yet to recover.
     pub own_answer: Option<Answer>,
     pub validators: StakeTotals,
     pub previous_validators: StakeTotals,

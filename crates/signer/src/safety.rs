@@ -67,7 +67,7 @@ pub struct Reservation {
     sync_id: u64,
     voter: Voter,
     message: Vec<u8>,
-    /// It is `None` if the key is in this process.
+    /// `remote_vote` is `None` if the key is in this process.
     remote_vote: Option<PendingVote>,
 }
 
@@ -252,7 +252,7 @@ impl SafetyRules {
         ];
         anchors.into_iter().flatten().find_map(|(anchor, anchor_hash)| {
             let chain: Vec<_> =
-                path.iter().skip_while(|it| it.get_parent_hash() != anchor_hash).collect();
+                path.iter().skip_while(|header| header.get_parent_hash() != anchor_hash).collect();
             self.check_prepare_vote(voter, anchor, &chain).map(|_| anchor)
         })
     }

@@ -16,7 +16,7 @@ pub struct PrepareRequest {
     pub justification: Option<(TimeoutCertificate, Certificate)>,
 }
 
-/// It holds everything that [`crate::SafetyRules`] needs to decide.
+/// The request holds everything that [`crate::SafetyRules`] needs to decide.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum VoteRequest {
     Prepare(Box<PrepareRequest>),
@@ -42,7 +42,7 @@ pub enum VoteOutcome {
     NotSigned,
 }
 
-/// It is empty until the answer arrives or the request fails.
+/// The cell is empty until the answer arrives or the request fails.
 pub type PendingVote = Arc<OnceLock<VoteOutcome>>;
 
 /// A consensus key in another process, which applies the safety rules to a record of its own.

@@ -11,7 +11,7 @@ use crate::sampler::Sampler;
 use crate::violation::require;
 use crate::{Fault, NodeIndex, Simulation, Verdict, Violation};
 
-/// It allows for a few Byzantine leaders in a row, each of which costs up to two seconds.
+/// The limit allows for a few Byzantine leaders in a row, each of which costs up to two seconds.
 pub(crate) const MAX_BYZANTINE_LATENCY: Duration = Duration::from_secs(10);
 /// A leader that gets nothing committed is replaced within this time, even if its blocks are full.
 const MAX_TERM_STALL: Duration = Duration::from_secs(5);

@@ -161,7 +161,8 @@ impl Simulation {
         let is_equivocator = rewriter.adversary.misbehaviors.contains(&Misbehavior::Equivocator);
         let start = rewriter.randomness.sample_index(misbehaviors.len());
         misbehaviors.rotate_left(start);
-        let rewritten = rewriter.extend_branch(content, &bytes).map(|it| (FORGED_DESCENDANTS, it));
+        let rewritten =
+            rewriter.extend_branch(content, &bytes).map(|message| (FORGED_DESCENDANTS, message));
         let rewrite = |misbehavior: Misbehavior| {
             let variants = rewriter.rewrite_message(misbehavior, channel, content, &bytes)?;
             Some((misbehavior.get_name(), variants))
@@ -441,11 +442,12 @@ impl Rewriter<'_> {
             match self.randomness.sample_index(3) {
                 0 => reports.truncate(reports.len() / 2),
                 1 => {
-                    let reporters: Vec<_> = reports.iter().rev().map(|it| it.reporter).collect();
+                    let reporters: Vec<_> =
+                        reports.iter().rev().map(|report| report.reporter).collect();
                     reports
                         .iter_mut()
                         .zip(reporters)
-                        .for_each(|(it, reporter)| it.reporter = reporter);
+                        .for_each(|(report, reporter)| report.reporter = reporter);
                 }
                 _ => {}
             }
@@ -513,7 +515,8 @@ impl Rewriter<'_> {
                     *readiness = self.sign_alone(&session.recipients, &message)?;
                 } else {
                     let earlier = self.view.summary.handoff.as_ref();
-                    handoff.signature = earlier.map(|it| it.signature).unwrap_or_default();
+                    handoff.signature =
+                        earlier.map(|earlier| earlier.signature).unwrap_or_default();
                 }
             }
         }

@@ -341,7 +341,9 @@ impl Campaign {
         if self.randomness.sample_chance(25) {
             self.wait_for_blocks(1)?;
         }
-        let get_phase = |it: &Simulation| (it.get_model().get_epoch(), it.get_model().get_stage());
+        let get_phase = |simulation: &Simulation| {
+            (simulation.get_model().get_epoch(), simulation.get_model().get_stage())
+        };
         let (phase, gap) =
             (get_phase(&self.simulation), self.randomness.sample_duration(2 * mean_gap));
         if !self.simulation.run_while(gap, |simulation| get_phase(simulation) == phase)? {
@@ -465,7 +467,7 @@ impl Campaign {
     fn separate_twins(&mut self, duration: Duration) -> Result<(), Violation> {
         let nodes = &self.simulation.nodes;
         let find_original =
-            |node: NodeIndex| nodes.iter().position(|it| it.owner == nodes[node].owner);
+            |node: NodeIndex| nodes.iter().position(|other| other.owner == nodes[node].owner);
         let (originals, mut half): (Vec<_>, Vec<_>) = (0..nodes.len())
             .filter_map(|node| {
                 Some((find_original(node).filter(|original| *original != node)?, node))

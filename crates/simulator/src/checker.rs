@@ -84,14 +84,17 @@ impl Checker {
 
     /// `content` is what an engine sent, before any rewrite, so its certificates are verified.
     pub fn record_certificates(&mut self, content: &Content) {
-        list_certificates(content).into_iter().for_each(|it| self.record_certificate(it));
+        list_certificates(content)
+            .into_iter()
+            .for_each(|certificate| self.record_certificate(certificate));
         let Content::Consensus(message) = content else { return };
         let sets = list_certificate_sets(message).into_iter();
         let mut timeouts: Vec<_> =
-            sets.filter_map(|it| Some((it.get_epoch(), it.timeout.as_ref()?))).collect();
+            sets.filter_map(|set| Some((set.get_epoch(), set.timeout.as_ref()?))).collect();
         if let Message::Proposal { proposal, .. } = message {
-            let timeout = proposal.justification.as_ref().map(|it| &it.timeout);
-            timeouts.extend(timeout.map(|it| (proposal.header.epoch, it)));
+            let timeout =
+                proposal.justification.as_ref().map(|justification| &justification.timeout);
+            timeouts.extend(timeout.map(|timeout| (proposal.header.epoch, timeout)));
         }
         for (epoch, timeout) in timeouts {
             self.record_term(epoch, timeout.term.next());
@@ -117,7 +120,7 @@ impl Checker {
         let previous_term = Term(header.round.get_term().0.saturating_sub(1));
         let lock_round = self.timeouts.get(&(header.epoch, previous_term));
         header.round.get_index() == 0
-            && lock_round.is_some_and(|it| header.parent.target.round >= *it)
+            && lock_round.is_some_and(|round| header.parent.target.round >= *round)
     }
 
     /// Returns the highest term of `epoch` that any certificate justifies.

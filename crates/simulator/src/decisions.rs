@@ -35,7 +35,7 @@ impl Tally {
         let voters = self.voters.entry(encode(proposal)).or_default();
         voters.insert(owner);
         let stake =
-            validators.sum_stake(voters.iter().filter_map(|it| validators.find_account(it)));
+            validators.sum_stake(voters.iter().filter_map(|voter| validators.find_account(voter)));
         let has_passed = 3 * stake > 2 * validators.get_total_stake();
         if has_passed {
             voters.clear();
@@ -122,7 +122,8 @@ impl Simulation {
         }
         let node = randomness.sample_index(self.get_node_count());
         let (model, account) = (self.get_model(), self.get_account(node));
-        let frozen = model.get_current().next_session.iter().map(|it| it.recipients.get_members());
+        let frozen =
+            model.get_current().next_session.iter().map(|session| session.recipients.get_members());
         let mut sets: Vec<_> = frozen.map(collect_stakes).collect();
         sets.push(collect_stakes(model.pending_set.values()));
         sets.iter_mut().for_each(|stakes| _ = stakes.remove(&account));

@@ -38,14 +38,14 @@ pub fn list_certificates(content: &Content) -> Vec<&Certificate> {
     let Content::Consensus(message) = content else { return Vec::new() };
     let own_certificates = match message {
         Message::Proposal { proposal, .. } => {
-            let parent = proposal.justification.as_ref().map(|it| &it.parent);
+            let parent = proposal.justification.as_ref().map(|justification| &justification.parent);
             proposal.certificates.iter().chain(parent).collect()
         }
         Message::Consensus(ConsensusMessage::Certificate(certificate)) => vec![certificate],
         _ => Vec::new(),
     };
     let sets = list_certificate_sets(message).into_iter();
-    sets.flat_map(|it| it.commit.iter().chain([&it.highest])).chain(own_certificates).collect()
+    sets.flat_map(|set| set.commit.iter().chain([&set.highest])).chain(own_certificates).collect()
 }
 
 pub(crate) fn list_certificate_sets(message: &Message) -> Vec<&Certificates> {
@@ -84,7 +84,8 @@ pub fn hide_certificates(
                     *hidden = Some((round, until, randomness.sample_choice([0, 0, 30])));
                 }
             }
-            let (first_round, until, informed_percent) = hidden.filter(|it| round >= it.0)?;
+            let (first_round, until, informed_percent) =
+                hidden.filter(|hidden| round >= hidden.0)?;
             let is_informed = is_informed.entry((key, first_round, packet.recipient));
             let is_informed =
                 *is_informed.or_insert_with(|| randomness.sample_chance(informed_percent));

@@ -198,8 +198,8 @@ impl Rewriter<'_> {
                 self.forge_consensus_message(misbehavior, message)?
             }
             (_, Message::Proposal { .. }) => {
-                return self.forge_block(&message, |it, proposal, payload| {
-                    it.forge_proposal(misbehavior, proposal, payload)
+                return self.forge_block(&message, |rewriter, proposal, payload| {
+                    rewriter.forge_proposal(misbehavior, proposal, payload)
                 });
             }
             (

@@ -109,7 +109,8 @@ impl Probes {
         resolution: Resolution,
         now: Duration,
     ) {
-        let Some(transfer) = self.transfers.get_mut(&id).filter(|it| it.node == node) else {
+        let Some(transfer) = self.transfers.get_mut(&id).filter(|transfer| transfer.node == node)
+        else {
             return;
         };
         if matches!(resolution, Resolution::Committed { .. } | Resolution::Duplicate { .. }) {
@@ -201,8 +202,8 @@ impl Simulation {
     /// Sends no more probes, and requires that each one was answered within `max_latency`.
     pub fn finish_probes(&mut self, max_latency: Duration) -> Result<LatencySummary, Violation> {
         self.probes.nodes.clear();
-        self.run_while(max_latency, |it| {
-            !it.probes.transfers.is_empty() || !it.probes.reads.is_empty()
+        self.run_while(max_latency, |simulation| {
+            !simulation.probes.transfers.is_empty() || !simulation.probes.reads.is_empty()
         })?;
         let (now, probes) = (self.now, &mut self.probes);
         probes.record_commit(now);

@@ -36,7 +36,10 @@ impl Simulation {
             |simulation, node| {
                 Ok(simulation.nodes[node].process.as_ref().is_some_and(|process| {
                     process.answered_read_count == process.read_heights.len()
-                        && process.checkpoint.as_ref().is_some_and(|it| it.epoch >= epoch)
+                        && process
+                            .checkpoint
+                            .as_ref()
+                            .is_some_and(|checkpoint| checkpoint.epoch >= epoch)
                 }))
             },
         )?;
@@ -51,7 +54,8 @@ impl Simulation {
         (0..self.nodes.len())
             .filter(|node| !self.nodes[*node].is_removed && self.nodes[*node].adversary.is_none())
             .filter(|node| {
-                self.nodes.iter().filter(|it| it.owner == self.nodes[*node].owner).count() == 1
+                self.nodes.iter().filter(|other| other.owner == self.nodes[*node].owner).count()
+                    == 1
             })
             .collect()
     }

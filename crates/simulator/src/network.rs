@@ -47,7 +47,9 @@ impl Content {
     pub(crate) fn decode(channel: Channel, bytes: &[u8]) -> Self {
         let content = match channel {
             Channel::Consensus => decode(bytes).map(Self::Consensus),
-            Channel::Keys => decode(bytes).map(|it: handoff_dkg::Envelope| Self::Keys(it.message)),
+            Channel::Keys => {
+                decode(bytes).map(|envelope: handoff_dkg::Envelope| Self::Keys(envelope.message))
+            }
             Channel::Sync => handoff_sync::Message::from_bytes(bytes).map(Self::Sync),
         };
         content.unwrap_or(Self::Malformed)

@@ -58,7 +58,7 @@ pub struct Node {
     pub is_nonce_required: bool,
     /// The vote counter that the node would have if it had never lost it.
     pub highest_vote_counter: (Epoch, Round),
-    /// It has left the set and is gone for good.
+    /// The node has left the set and is gone for good.
     pub is_removed: bool,
 }
 

@@ -120,7 +120,9 @@ fn wait_for_current_nodes(
     nodes: &[NodeIndex],
 ) -> Result<(), Violation> {
     simulation.run_until(PROGRESS_TIMEOUT, |simulation| {
-        nodes.iter().all(|node| simulation.get_status(*node).is_some_and(|it| it.is_current))
+        nodes
+            .iter()
+            .all(|node| simulation.get_status(*node).is_some_and(|status| status.is_current))
     })
 }
 
@@ -174,7 +176,8 @@ fn run_altered_nonce(
     // A truncated or tagged id most likely omits a bit at the end of a 64-bit word.
     let any_bit_index = randomness.sample_index(128);
     let mask = 1_u128 << randomness.sample_choice([0, 63, 64, 127, any_bit_index]);
-    let invert_bit = |it: Barrier| Barrier((u128::from_le_bytes(it.0) ^ mask).to_le_bytes());
+    let invert_bit =
+        |barrier: Barrier| Barrier((u128::from_le_bytes(barrier.0) ^ mask).to_le_bytes());
     let (ends_at, mut next_block_at) = (simulation.now + 3 * SECOND, simulation.now);
     while simulation.now < ends_at {
         if simulation.now >= next_block_at {

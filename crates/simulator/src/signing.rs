@@ -25,11 +25,11 @@ struct Obligations {
 /// The message in which a vote was first observed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Carrier {
-    /// It was signed just now.
+    /// The message was signed just now.
     Vote,
     /// This process signed it, possibly before its last timeout.
     PartialAggregate,
-    /// It may have been signed with another disk.
+    /// The signature may have been signed with another disk.
     Certificate,
 }
 
@@ -105,7 +105,8 @@ impl EpochHistory {
         let mut hash = target.block_hash;
         while hash != previous.block_hash {
             let header = checker.blocks.get(&hash).map(|block| &block.header);
-            let header = header.filter(|it| it.epoch == epoch && it.round > previous.round);
+            let header =
+                header.filter(|header| header.epoch == epoch && header.round > previous.round);
             let Some(header) = header else {
                 return Err(describe!(
                     HonestSigning,
@@ -143,7 +144,7 @@ impl EpochHistory {
     fn check_timeout(&mut self, timeout: &Timeout) -> Result<(), Violation> {
         let Timeout { term, certificates, .. } = timeout;
         let VoteTarget { epoch, round: lock_round, .. } = *certificates.highest.get_target();
-        let timed_out_term = certificates.timeout.as_ref().map_or(Term(0), |it| it.term);
+        let timed_out_term = certificates.timeout.as_ref().map_or(Term(0), |timeout| timeout.term);
         let current_term = lock_round.next().get_term().max(timed_out_term.next());
         require!(
             *term == current_term,
@@ -288,9 +289,10 @@ impl Simulation {
             );
             // A nonce in the tail of an epoch does not recover the next one.
             let status = process.as_ref().and_then(|process| process.status.as_ref());
-            let status = status.filter(|it| it.view.get_next_epoch().is_none());
-            lost_disk_at
-                .take_if(|_| status.is_some_and(|it| it.recovery == RecoveryState::Recovered));
+            let status = status.filter(|status| status.view.get_next_epoch().is_none());
+            lost_disk_at.take_if(|_| {
+                status.is_some_and(|status| status.recovery == RecoveryState::Recovered)
+            });
         }
         match message {
             Message::Proposal { proposal, .. } => {
@@ -314,7 +316,8 @@ impl Simulation {
         let may_have_voted = |node: &NodeIndex| {
             let signing = self.nodes[*node].signing.as_ref();
             let history = signing.and_then(|signing| signing.epochs.get(&target.epoch));
-            match history.and_then(|it| it.votes.get(&(VoteKind::Prepare, target.round))) {
+            match history.and_then(|history| history.votes.get(&(VoteKind::Prepare, target.round)))
+            {
                 Some(vote) => vote.block_hash == target.block_hash,
                 None => with_unobserved && (*node == sender || signing.is_none()),
             }
@@ -371,18 +374,18 @@ impl Simulation {
         let find_vote = |node, round| find_history(node)?.votes.get(&(VoteKind::Prepare, round));
         self.get_model().find_epoch(epoch)?;
         let parent = self.checker.blocks.get(&block_hash).map(|block| &block.header.parent.target);
-        let is_unvoted = |it: &&VoteTarget| {
-            find_vote(sender, it.round).is_none_or(|own| own.block_hash != it.block_hash)
+        let is_unvoted = |voted: &&VoteTarget| {
+            find_vote(sender, voted.round).is_none_or(|own| own.block_hash != voted.block_hash)
         };
         let prepared_parent = parent
             .filter(is_unvoted)
-            .filter(|it| self.has_prepare_quorum(it, sender, false))
-            .map(|it| it.block_hash);
+            .filter(|voted| self.has_prepare_quorum(voted, sender, false))
+            .map(|voted| voted.block_hash);
         if round.get_term() > self.checker.get_current_term(epoch).next() {
             let histories = (0..self.nodes.len()).filter_map(find_history);
             let targets = histories
                 .flat_map(|history| history.votes.values())
-                .filter(|it| self.has_prepare_quorum(it, sender, true));
+                .filter(|voted| self.has_prepare_quorum(voted, sender, true));
             let prepared_round = targets.map(|target| target.round).max()?;
             self.checker.record_term(epoch, prepared_round.next().get_term());
         }

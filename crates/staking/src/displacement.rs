@@ -20,7 +20,7 @@ use crate::{Staking, StakingState, require};
 /// What has happened to the members of the pending set since the latest freeze.
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PendingChanges {
-    /// It is `None` if nothing is recorded.
+    /// `effective_epoch` is `None` if nothing is recorded.
     effective_epoch: Option<Epoch>,
     changed_accounts: BTreeSet<AccountId>,
     departing_accounts: BTreeSet<AccountId>,
@@ -105,7 +105,7 @@ impl Staking {
         require(!is_blocking, Rejection::TooMuchUnprovenStake)
     }
 
-    /// It acts in the block of a freeze. That block may be empty, and then names no version, so
+    /// The removal acts in the block of a freeze. That block may be empty, and then names no version, so
     /// it acts under the version that first recorded a departure.
     pub(crate) fn remove_departing_members(&mut self, context: &ExecutionContext) {
         let effective_epoch = context.epoch_state.get_effective_epoch();

@@ -2,7 +2,7 @@
 //!
 //!     cargo run --release -p handoff-storage --example history_scale -- DIRECTORY 29000000
 //!
-//! It writes about 200 bytes for each entry under DIRECTORY, and removes them.
+//! The benchmark writes about 200 bytes for each entry under DIRECTORY, and removes them.
 
 use std::error::Error;
 use std::sync::Arc;

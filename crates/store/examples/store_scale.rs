@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p handoff-store --example store_scale -- DIRECTORY SUBTREE_COUNT [THREAD_COUNT]`
 //!
-//! It needs 32 MB for each subtree. With `STORE_URL`, it uses that bucket instead of a directory.
+//! The benchmark needs 32 MB for each subtree. With `STORE_URL`, it uses that bucket instead of a directory.
 
 use std::error::Error;
 use std::path::Path;

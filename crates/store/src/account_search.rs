@@ -34,7 +34,7 @@ struct AccountSearch<'a> {
     /// From then on, the search ends as soon as it has an entry.
     deadline: Instant,
     budget: QueryBudget,
-    /// It has all of the account's entries up to its `next_position`.
+    /// The page has all of the account's entries up to its `next_position`.
     page: AccountPage,
     /// The bytes of the applications' data in `page`.
     page_bytes: usize,

@@ -19,7 +19,7 @@ use crate::error::Result;
 use crate::threads::map_concurrently;
 use crate::{Stores, names};
 
-/// It is the limit of a chunk between peers too.
+/// The limit is the limit of a chunk between peers too.
 const MAX_CHUNK_BYTES: usize = 12 << 20;
 /// This suffices for 2 billion accounts.
 const MAX_CATALOG_BYTES: usize = 64 << 20;
@@ -43,7 +43,7 @@ pub struct ChunkObjects {
 pub struct SnapshotCatalog {
     pub checkpoint: SignedCheckpoint,
     pub manifest: Manifest,
-    /// It has one element for each chunk of `manifest`.
+    /// `objects` has one element for each chunk of `manifest`.
     pub objects: Vec<ChunkObjects>,
 }
 

@@ -147,7 +147,7 @@ pub struct Stores {
     pub(crate) retained_start: AtomicU64,
     pub(crate) is_restoring: AtomicBool,
     pub(crate) lower_thread_priority: fn(),
-    /// It is `None` only while this value is dropped.
+    /// `runtime` is `None` only while this value is dropped.
     runtime: Option<Runtime>,
 }
 

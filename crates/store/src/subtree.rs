@@ -1,6 +1,6 @@
 //! The object with the entries of one subtree.
 //!
-//! It is [`MAGIC`], then `root ‖ end offset: u32` for each of the 1,024 groups of 64 entries, then
+//! The object is [`MAGIC`], then `root ‖ end offset: u32` for each of the 1,024 groups of 64 entries, then
 //! the entries in their canonical encoding. The groups' roots hash to the subtree's root, so the
 //! header and any group can be verified alone. A wrong offset fails the verification of its group.
 //! The offsets wrap around in an object of more than 4 GiB.

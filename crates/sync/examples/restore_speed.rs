@@ -5,7 +5,7 @@
 //! The last arguments are the round trip in milliseconds, and the client's link in Mbit/s.
 //! Each node is a thread of this process, and
 //! messages are copied in memory, so the result excludes TLS and sockets. The servers read one history.
-//! It writes about 210 bytes for each entry under each directory, and removes them.
+//! The benchmark writes about 210 bytes for each entry under each directory, and removes them.
 
 use std::error::Error;
 use std::ops::Range;

@@ -37,11 +37,11 @@ const MIN_CHUNKS_PER_THREAD: usize = 256;
 /// progress, however little of it each snapshot allows.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Priority {
-    /// It shows whether this program can use the state.
+    /// This chunk shows whether this program can use the state.
     EpochState,
     /// The oldest version comes first, and no version is the oldest.
     Version(Option<Height>),
-    /// It would expire before a later snapshot.
+    /// This chunk would expire before a later snapshot.
     ReplayWindow,
 }
 
@@ -69,7 +69,7 @@ pub struct Download {
     pub store_source: StoreSource,
     /// The verified version of the state, once its first chunk has arrived.
     pub protocol_version: Option<ProtocolVersion>,
-    /// It includes each missing chunk.
+    /// The queue includes each missing chunk.
     queue: BTreeSet<(Priority, ChunkId)>,
     /// The chunks for which a difference has failed.
     whole_chunks: BTreeSet<ChunkId>,

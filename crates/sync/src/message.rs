@@ -166,7 +166,7 @@ pub struct Offer {
     /// From the requested epoch to the checkpoint's.
     pub handoffs: Vec<SignedHandoff>,
     pub checkpoint: SignedCheckpoint,
-    /// It is encoded, so that a program can verify the offer of a later protocol version.
+    /// The manifest is encoded, so that a program can verify the offer of a later protocol version.
     pub manifest: Vec<u8>,
 }
 

@@ -167,7 +167,8 @@ impl Requests {
         peer: &Peer,
         context: &Context,
     ) -> Option<(SentRequest, Response)> {
-        let sent = self.sent.get_mut(&id).filter(|it| peer.get_identities().contains(&it.peer))?;
+        let sent =
+            self.sent.get_mut(&id).filter(|sent| peer.get_identities().contains(&sent.peer))?;
         let is_repeated = std::mem::replace(&mut sent.response_bytes, bytes.len()) > 0;
         if is_repeated || bytes.len() > sent.request.get_max_response_bytes() {
             return None;
@@ -300,7 +301,7 @@ impl Requests {
         let is_candidate = |peer: &PublicKey| !is_excluded(peer) && self.is_usable(peer, context);
         let mut samples = Some(member).filter(is_candidate).into_iter();
         let other =
-            peers.into_iter().filter(is_candidate).min_by_key(|it| self.get_failure_count(it));
+            peers.into_iter().filter(is_candidate).min_by_key(|peer| self.get_failure_count(peer));
         match prefers_member {
             true => samples.next().or(other),
             false => samples.chain(other).min_by_key(|peer| {

@@ -47,7 +47,7 @@ pub(crate) struct LocalState {
     pub view: Arc<EpochState>,
     pub head: ChainHead,
     pub snapshot: Snapshot,
-    /// It is ahead of that of `view` until `Recover` has committed.
+    /// The lineage is ahead of that of `view` until `Recover` has committed.
     pub lineage: Lineage,
     spec: GenesisSpec,
     pub keyring: Keyring,

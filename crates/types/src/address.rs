@@ -1,6 +1,6 @@
 //! The check of a peer address that a user enters.
 //!
-//! It is stricter than [`crate::is_valid_address`], the rule of the ledger. That rule cannot
+//! The check is stricter than [`crate::is_valid_address`], the rule of the ledger. That rule cannot
 //! change, because stored validator sets and log entries have passed it.
 
 use std::net::SocketAddr;

@@ -126,7 +126,10 @@ mod tests {
         ];
         for (limit, build_payload) in rows {
             let bytes = encode(&build_payload(limit));
-            assert_eq!(decode::<Payload>(&bytes).map(|it| encode(&it)).as_ref(), Ok(&bytes));
+            assert_eq!(
+                decode::<Payload>(&bytes).map(|payload| encode(&payload)).as_ref(),
+                Ok(&bytes)
+            );
             assert!(!exceeds_decoding_limit::<Payload>(&bytes[..bytes.len() - 1]), "limit {limit}");
             assert!(
                 exceeds_decoding_limit::<Payload>(&encode(&build_payload(limit + 1))),

@@ -15,7 +15,7 @@ pub(crate) fn compute_vote_domain(statement_hash: Hash, generation_id: Hash) -> 
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Branch {
     first_round: Round,
-    /// It is `None` if the votes sign the chain id.
+    /// `generation_id` is `None` if the votes sign the chain id.
     generation_id: Option<Hash>,
     domain: Hash,
 }

@@ -28,7 +28,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         for (batch_size, thread_count) in [(1, 1), (encodings.len(), 1), (encodings.len(), 8)] {
             let started_at = Instant::now();
             let handoffs: Vec<_> =
-                encodings.iter().map(|it| decode(it)).collect::<Result<_, _>>()?;
+                encodings.iter().map(|bytes| decode(bytes)).collect::<Result<_, _>>()?;
             let thread_count = NonZeroUsize::try_from(thread_count)?;
             let verify_batch = |state: TrustedState, batch| -> Result<_, VerifyError> {
                 state.verify_handoffs(batch, chain.time_ms, thread_count)

@@ -89,7 +89,7 @@ impl State {
     fn is_withheld(&self, message: &Message) -> bool {
         // Faulty leaders help each other to stay. They still sign timeouts, to remain candidates.
         let is_leader_fault =
-            |it: &Effect| matches!(it, Effect::SlowLeader { .. } | Effect::Censor);
+            |effect: &Effect| matches!(effect, Effect::SlowLeader { .. } | Effect::Censor);
         let number =
             self.find_effect(&Effect::WithholdingAggregator).filter(|_| is_aggregate(message));
         number.inspect(|number| self.control.count_effect(*number)).is_some()
@@ -109,10 +109,11 @@ impl State {
     }
 
     fn compute_proposal_delay(&mut self, message: &Message, now: Duration) -> Option<Duration> {
-        let (number, delay_ms) = self.injections.iter().find_map(|(number, it)| match it {
-            Effect::SlowLeader { delay_ms, .. } => Some((*number, *delay_ms)),
-            _ => None,
-        })?;
+        let (number, delay_ms) =
+            self.injections.iter().find_map(|(number, effect)| match effect {
+                Effect::SlowLeader { delay_ms, .. } => Some((*number, *delay_ms)),
+                _ => None,
+            })?;
         let delay = self.throttle.compute_delay(message, delay_ms.map(Duration::from_millis), now);
         delay.inspect(|_| self.control.count_effect(number))
     }

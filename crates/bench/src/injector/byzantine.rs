@@ -41,7 +41,7 @@ impl Adversary {
     fn find_membership(&self, epoch: Epoch) -> Option<(&EpochState, VoteDomains, Membership)> {
         let current = self.view.as_ref()?;
         let next = current.get_next_epoch().map(|(next, _)| next);
-        let state = std::iter::once(current).chain(next).find(|it| it.get_epoch() == epoch)?;
+        let state = std::iter::once(current).chain(next).find(|live| live.get_epoch() == epoch)?;
         Some((
             state,
             state.build_vote_domains(&current.lineage),
@@ -100,7 +100,7 @@ impl Adversary {
             ConsensusMessage::Complaint(complaint) => {
                 ConsensusMessage::Retraction { epoch: complaint.certificates.get_epoch() }
             }
-            // It hides this node's lock behind the last commit.
+            // The faulty node hides this node's lock behind the last commit.
             ConsensusMessage::Timeout(mut timeout) => {
                 let commit = timeout.certificates.commit.clone()?;
                 let (_, domains, Membership { keys, .. }) =

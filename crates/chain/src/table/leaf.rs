@@ -14,7 +14,7 @@ use crate::vector::FAN_OUT;
 
 pub(super) const LEAF_LENGTH: usize = ROWS_PER_PAGE * FAN_OUT;
 
-/// It never holds more leaves than were once in use at the same time.
+/// The pool never holds more leaves than were once in use at the same time.
 static POOL: Mutex<Vec<Arc<Content>>> = Mutex::new(Vec::new());
 
 /// The order of the fields puts `hash` beside the reference count. A parent's copy reads both.
@@ -22,7 +22,7 @@ static POOL: Mutex<Vec<Arc<Content>>> = Mutex::new(Vec::new());
 #[repr(C)]
 struct Content {
     hash: OnceLock<Hash>,
-    /// It is `None` until a balance needs more than 64 bits.
+    /// `high_words` is `None` until a balance needs more than 64 bits.
     high_words: Option<Box<[u64; LEAF_LENGTH]>>,
     low_words: [u64; LEAF_LENGTH],
     page_hashes: [OnceLock<Hash>; FAN_OUT],

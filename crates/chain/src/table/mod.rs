@@ -1,6 +1,6 @@
 //! A persistent table of accounts and their balances, which is also a Merkle tree.
 //!
-//! It has the chunks, hashes and proofs of a [`crate::MerkleVector`] of [`BalanceRow`]s with
+//! The table has the chunks, hashes and proofs of a [`crate::MerkleVector`] of [`BalanceRow`]s with
 //! eight in each page, but stores the two columns apart. A row's account never changes,
 //! so all versions share the accounts, which are 32 of a row's 46 bytes of memory. A version in
 //! which every balance differs adds 14 bytes for each row, or 22 if the balances exceed 64 bits.

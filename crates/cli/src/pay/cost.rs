@@ -14,7 +14,7 @@ pub struct Cost<'a> {
     state: &'a ChainState,
     row_count: usize,
     total_amount: u128,
-    /// It is empty if the chain has no account fee.
+    /// `recipients` is empty if the chain has no account fee.
     recipients: BTreeSet<AccountId>,
 }
 

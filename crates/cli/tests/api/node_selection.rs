@@ -17,7 +17,7 @@ use crate::cluster::*;
 use crate::command::{assert_failure, build_command, run_command};
 use crate::static_provider::{start_static_provider, start_static_routes};
 
-/// It is below the 15 s timeout of a request, which a command must not wait for.
+/// The timeout is below the 15 s timeout of a request, which a command must not wait for.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(14);
 
 #[tokio::test(flavor = "multi_thread")]

@@ -11,7 +11,7 @@ use crate::{NodeClient, get_unix_time_ms};
 /// The value of a key after exactly the entries below the checkpoint's `log_size`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VerifiedValue {
-    /// It is `None` if the key is proved to be absent.
+    /// `value` is `None` if the key is proved to be absent.
     pub value: Option<Vec<u8>>,
     pub checkpoint: Checkpoint,
 }

@@ -22,14 +22,14 @@ use parking_lot::Mutex;
 #[derive(Clone)]
 pub struct Proofs {
     pub handoffs: Vec<SignedHandoff>,
-    /// It replaces `handoffs` in the page from epoch 1.
+    /// `first_page` replaces `handoffs` in the page from epoch 1.
     pub first_page: Option<Vec<SignedHandoff>>,
     pub checkpoint: SignedCheckpoint,
-    /// It is served for every account.
+    /// `balance` is served for every account.
     pub balance: BalanceProofInfo,
     /// The provider answers `not_found` in place of `balance`.
     pub lacks_account: bool,
-    /// It is served for every pair of sizes.
+    /// The proof is served for every pair of sizes.
     pub consistency_proof: Vec<Hash>,
     /// Unless it is empty, consistency proofs are computed from it.
     pub leaf_hashes: Vec<Hash>,
@@ -40,7 +40,7 @@ pub struct Proofs {
     pub genesis: Genesis,
     /// If it is set, each page has one handoff and takes this long.
     pub page_delay: Option<Duration>,
-    /// It is served for every account and cursor.
+    /// `receipt_page` is served for every account and cursor.
     pub receipt_page: Option<ReceiptPage>,
 }
 

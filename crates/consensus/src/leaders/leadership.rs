@@ -58,7 +58,7 @@ pub(crate) struct Leadership {
     pub term: Term,
     /// The number of consecutive terms before this one that timed out.
     pub timeout_count: u64,
-    /// It is `None` until a proposal or a certified block shows who leads.
+    /// `leader` is `None` until a proposal or a certified block shows who leads.
     pub leader: Option<ValidatorIndex>,
     /// The newest block of that leader, or the one that it must extend.
     pub tip: Option<Tip>,

@@ -1,6 +1,6 @@
 //! What this node has seen of the followed term: when proposals arrived, and when they committed.
 //!
-//! It only records. [`super::Policy`] derives every deadline from it.
+//! The monitor only records. [`super::Policy`] derives every deadline from it.
 
 use std::collections::VecDeque;
 use std::time::Duration;

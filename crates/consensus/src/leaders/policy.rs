@@ -50,7 +50,7 @@ pub(crate) enum LeaderFault {
 /// This node's connection to the followed leader.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum LeaderLink {
-    /// It holds the round trip, which is zero while no leader is known.
+    /// The variant holds the round trip, which is zero while no leader is known.
     Connected(Duration),
     Disconnected,
 }
@@ -58,9 +58,9 @@ pub(crate) enum LeaderLink {
 /// This node's part in a takeover.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Role {
-    /// It leads, and has named a standby.
+    /// The node leads, and has named a standby.
     Leader,
-    /// It holds a standby's claim.
+    /// The node holds a standby's claim.
     Voter,
     /// `rank` standbys precede it, and `round_trip` is that to the first.
     Standby { rank: u32, round_trip: Duration },

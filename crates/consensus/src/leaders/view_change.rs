@@ -34,7 +34,7 @@ struct Request {
     term: Term,
     sent_at: Duration,
     is_repeated: bool,
-    /// It waits for the journal, or for a remote signer.
+    /// The signature waits for the journal, or for a remote signer.
     unsigned: Option<(Certificates, Reservation)>,
 }
 

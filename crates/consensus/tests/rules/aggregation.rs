@@ -48,7 +48,8 @@ fn deliver_signed_votes(
 
 fn deliver_votes(committee: &mut Committee, target: VoteTarget, voters: &[ValidatorIndex]) {
     let message = target.encode_message(VoteKind::Prepare, &build_domains());
-    let sign_vote = |it: &ValidatorIndex| (*it, committee.sign_message(&message, &[*it]).signature);
+    let sign_vote =
+        |voter: &ValidatorIndex| (*voter, committee.sign_message(&message, &[*voter]).signature);
     let votes: Vec<_> = voters.iter().map(sign_vote).collect();
     deliver_signed_votes(committee, target, votes);
 }
@@ -105,7 +106,7 @@ fn invalid_votes_of_850_tiny_validators_cost_a_leader_at_most_one_search() {
         deliver_signed_votes(
             &mut committee,
             target,
-            TINY_INDICES.map(|it| (it, invalid_signature)),
+            TINY_INDICES.map(|voter| (voter, invalid_signature)),
         );
         deliver_votes(&mut committee, target, TWO_THIRDS);
         if index >= 2 {
@@ -155,7 +156,11 @@ fn invalid_votes_of_850_tiny_validators_cost_an_aggregator_no_search() {
     let (mut committee, invalid_signature) = start_with_tiny_validators(0);
     let members: Vec<_> = (3..TINY_INDICES.end).collect();
     let target = deliver_routing(&mut committee, &[(OWN_INDEX, &members)]);
-    deliver_signed_votes(&mut committee, target, TINY_INDICES.map(|it| (it, invalid_signature)));
+    deliver_signed_votes(
+        &mut committee,
+        target,
+        TINY_INDICES.map(|voter| (voter, invalid_signature)),
+    );
     deliver_votes(&mut committee, target, &[3, 4]);
     let (partials, work) = measure_verification_work(|| list_partials(&mut committee));
     assert_eq!(work.pairing_count, VERIFICATION_PAIRINGS);
@@ -190,9 +195,10 @@ fn a_valid_sum_across_groups_does_not_displace_their_partial_aggregates() {
 fn an_aggregator_that_sends_an_invalid_certificate_is_replaced_at_once() {
     let mut committee = start_committee(&[1; 6], OWN_INDEX);
     committee.deliver_timeout_certificate(1, None);
-    let list_aggregators = |it: &mut Committee| {
+    let list_aggregators = |committee: &mut Committee| {
         let localities = [vec![0, 1, 2, 3], vec![4, OWN_INDEX]];
-        let proposal = it.node.propose(Default::default(), &localities, &get_round_trip, it.now);
+        let proposal =
+            committee.node.propose(Default::default(), &localities, &get_round_trip, committee.now);
         proposal.routing.find_group(0).unwrap().aggregators.clone()
     };
     let faulty_index = list_aggregators(&mut committee)[0];

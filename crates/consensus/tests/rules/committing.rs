@@ -34,13 +34,13 @@ fn apply_page(
         proof: CommitProof { descendants, certificate },
     };
     let committed = committee.node.handle_committed_blocks(page, Duration::ZERO)?;
-    Ok(committed.map_or(0, |it| it.blocks.len()))
+    Ok(committed.map_or(0, |page| page.blocks.len()))
 }
 
 #[test]
 fn only_a_commit_certificate_commits() {
     let (mut committee, chain) =
-        (Committee::new(), build_chain([0, 1, 2].map(|it| build_round(1, it))));
+        (Committee::new(), build_chain([0, 1, 2].map(|offset| build_round(1, offset))));
     for block in &chain {
         assert!(committee.request_vote(block, None));
         committee.deliver_certificate(VoteKind::Prepare, block);

@@ -183,10 +183,11 @@ fn a_chain_of_200_certified_blocks_without_a_commit_still_commits() {
 #[test]
 fn a_leader_whose_handover_is_overruled_and_then_certified_continues_its_branch() {
     let mut committee = start_successor(0);
-    let propose_block = |it: &mut Committee| {
-        assert!(it.node.get_proposal_slot(&it.safety).is_some());
-        let proposal = it.node.propose(Default::default(), &[], &get_round_trip, it.now);
-        it.run_node();
+    let propose_block = |committee: &mut Committee| {
+        assert!(committee.node.get_proposal_slot(&committee.safety).is_some());
+        let proposal =
+            committee.node.propose(Default::default(), &[], &get_round_trip, committee.now);
+        committee.run_node();
         Block { header: proposal.header, payload: SharedPayload::default() }
     };
     let [first, second] = [(); 2].map(|()| propose_block(&mut committee));
@@ -209,7 +210,7 @@ fn a_prompt_commit_ends_the_backoff_of_an_outage() {
             committee.deliver_certificate(VoteKind::Commit, &block);
         }
         let messages = committee.run_for(2 * committee.node.get_base_timeout());
-        let is_complaint = |it: &_| matches!(it, ConsensusMessage::Complaint { .. });
+        let is_complaint = |message: &_| matches!(message, ConsensusMessage::Complaint { .. });
         assert_eq!(messages.iter().any(is_complaint), is_committed);
     }
 }

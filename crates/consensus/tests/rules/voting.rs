@@ -106,13 +106,15 @@ fn a_timeout_needs_complaints_from_over_a_third_and_abandons_its_term_only() {
         committee.deliver_complaint(sender, Term(1));
         let messages = committee.run_node();
         assert_eq!(
-            messages.iter().any(|it| matches!(it, ConsensusMessage::Timeout(_))),
+            messages.iter().any(|message| matches!(message, ConsensusMessage::Timeout(_))),
             sender == 3
         );
     }
     assert!(!committee.request_vote(&build_block(Some(&first), build_round(1, 1)), None));
     committee.deliver_certificate(VoteKind::Prepare, &first);
-    assert!(!committee.run_node().iter().any(|it| matches!(it, ConsensusMessage::Vote(_))));
+    assert!(
+        !committee.run_node().iter().any(|message| matches!(message, ConsensusMessage::Vote(_)))
+    );
     let justification = committee.build_justification(1, Some(&first));
     assert!(
         committee.request_vote(&build_block(Some(&first), build_round(2, 0)), Some(justification))
@@ -125,7 +127,11 @@ fn a_timeout_never_reports_less_than_the_highest_commit_vote() {
     let [low, high] = [&first, &build_block(Some(&first), build_round(1, 1))]
         .map(|block| committee.certify_block(VoteKind::Prepare, block, QUORUM));
     let (voter, safety) = (committee.node.get_voter().unwrap(), &mut committee.safety);
-    assert!([&high, &low].iter().all(|it| safety.reserve_commit_vote(voter, it).is_some()));
+    assert!(
+        [&high, &low]
+            .iter()
+            .all(|certificate| safety.reserve_commit_vote(voter, certificate).is_some())
+    );
     assert!(safety.reserve_timeout(voter, Term(1), &low, None).is_none());
     assert!(safety.reserve_timeout(voter, Term(1), &high, None).is_some());
 }

@@ -62,7 +62,8 @@ impl G1 {
         (base, base_scalars): (Self, &[Scalar]),
         (points, scalars): (&[G1Affine], &[Scalar]),
     ) -> Vec<Self> {
-        let products = points.iter().zip(scalars).map(|(point, it)| Self::from(*point) * *it);
+        let products =
+            points.iter().zip(scalars).map(|(point, scalar)| Self::from(*point) * *scalar);
         let terms = products.zip(base_scalars);
         if points.len() < MIN_FIXED_BASE_COUNT {
             return terms.map(|(product, scalar)| product + base * *scalar).collect();

@@ -66,9 +66,10 @@ pub(super) fn multiply_pairings(first: &[G1Affine], second: &[G2Affine]) -> blst
     let generator = G2::get_generator().to_affine();
     let mut product = blst_fp12::default();
     for (first, second) in first.chunks(MAX_PAIRS_PER_LOOP).zip(second.chunks(MAX_PAIRS_PER_LOOP)) {
-        let get_lines = |it: &G2Affine| (*it != generator).then(|| Box::new(compute_lines(it)));
+        let get_lines =
+            |point: &G2Affine| (*point != generator).then(|| Box::new(compute_lines(point)));
         let computed_lines: Vec<_> = second.iter().map(get_lines).collect();
-        let lines = computed_lines.iter().map(|it| it.as_deref().unwrap_or(&GENERATOR_LINES));
+        let lines = computed_lines.iter().map(|lines| lines.as_deref().unwrap_or(&GENERATOR_LINES));
         let pairs: Vec<_> = lines.zip(first.iter().map(compute_line_factors)).collect();
         product *= run_miller_loop(&pairs);
     }

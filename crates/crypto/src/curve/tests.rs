@@ -120,7 +120,8 @@ fn pair_multiplication_matches_single_multiplication() {
     for count in [1, 3, 8, 16, 301] {
         let [base_scalars, scalars, logarithms] = [(); 3]
             .map(|()| (0..count).map(|_| sample_edge_scalar(randomness)).collect::<Vec<_>>());
-        let points: Vec<_> = logarithms.iter().map(|it| (base * *it).to_affine()).collect();
+        let points: Vec<_> =
+            logarithms.iter().map(|logarithm| (base * *logarithm).to_affine()).collect();
         let multiply =
             |i: usize| (base * (base_scalars[i] + logarithms[i] * scalars[i])).compress();
         let expected: Vec<_> = (0..count).map(multiply).collect();
@@ -222,7 +223,7 @@ fn portable_pairing_has_the_same_value_as_blst() {
         let (first, second): (Vec<_>, Vec<_>) = (0..count).map(sample_pair).unzip();
         let loops =
             first.iter().zip(&second).map(|(p, q)| blst::blst_fp12::miller_loop(&q.0, &p.0));
-        let expected = loops.fold(blst::blst_fp12::default(), |product, it| product * it);
+        let expected = loops.fold(blst::blst_fp12::default(), |product, factor| product * factor);
         assert!(multiply_pairings(&first, &second) == expected.final_exp(), "count {count}");
     }
 }

@@ -56,7 +56,8 @@ impl Tracer {
         let mut is_variable_time = instruction.is_invalid()
             || matches!(instruction.mnemonic(), Mnemonic::Div | Mnemonic::Idiv);
         for access in self.factory.info(&instruction).used_memory() {
-            let target = access.virtual_address(0, |it, _, _| read_register(it, registers));
+            let target =
+                access.virtual_address(0, |register, _, _| read_register(register, registers));
             self.hasher.write_u64(target.unwrap_or(0));
             is_variable_time |= target.is_none() || instruction.has_op_mask();
         }
@@ -72,8 +73,8 @@ extern "C" fn handle_trap(_: i32, _: *mut libc::siginfo_t, context: *mut libc::u
         let address = registers[libc::REG_RIP as usize] as *const u8;
         (std::slice::from_raw_parts(address, MAX_INSTRUCTION_BYTES), registers)
     };
-    TRACER.with_borrow_mut(|it| {
-        it.as_mut().expect("a trace is running").record_instruction(code, registers)
+    TRACER.with_borrow_mut(|tracer| {
+        tracer.as_mut().expect("a trace is running").record_instruction(code, registers)
     });
 }
 
@@ -125,7 +126,8 @@ fn assert_constant_time(operation: impl Fn(&[Scalar; 16])) {
 #[test]
 fn a_trace_shows_a_secret_branch_and_a_secret_index() {
     let get_byte = |secrets: &[Scalar; 16]| usize::from(secrets[1].encode()[0]);
-    let traces = record_traces(|secrets| (0..get_byte(secrets)).for_each(|it| _ = black_box(it)));
+    let traces =
+        record_traces(|secrets| (0..get_byte(secrets)).for_each(|index| _ = black_box(index)));
     assert_ne!(traces[0].instruction_count, traces[1].instruction_count);
     let table = [0_u8; 256];
     let traces = record_traces(|secrets| _ = black_box(black_box(&table)[get_byte(secrets)]));

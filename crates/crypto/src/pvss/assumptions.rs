@@ -82,7 +82,10 @@ fn session_id_that_is_reused_for_other_recipients_reveals_the_secret() {
     let sharing = Sharing {
         public_key: decode_sharing(&source).public_key,
         ephemeral_keys: vec![(G1::get_generator().to_affine(), G2::get_generator().to_affine())],
-        ciphertexts: keys.zip(&shares).map(|(key, it)| (*it + (*key).into()).to_affine()).collect(),
+        ciphertexts: keys
+            .zip(&shares)
+            .map(|(key, share)| (*share + (*key).into()).to_affine())
+            .collect(),
     };
     let transcript = replace_sharing(&source, &sharing);
     let target = target_session.verify_transcript(&transcript, &mut fixture.randomness).unwrap();

@@ -2,7 +2,7 @@
 //!
 //!     cargo run --release -p handoff-dkg --example gate -- --help
 //!
-//! It needs one core, for about ten minutes at 1,000 validators. `journal/decisions/dkg-without-timers.md` has
+//! The benchmark needs one core, for about ten minutes at 1,000 validators. `journal/decisions/dkg-without-timers.md` has
 //! results.
 
 mod cpu_time;

@@ -61,7 +61,10 @@ impl Transport for Outbox {
     }
 
     fn get_round_trip(&self, peer: &PublicKey) -> Option<Duration> {
-        let is_up = self.link_randomness.iter().all(|it| it.borrow_mut().sample_index(2) == 0);
+        let is_up = self
+            .link_randomness
+            .iter()
+            .all(|randomness| randomness.borrow_mut().sample_index(2) == 0);
         (is_up && self.peers.contains(peer)).then_some(self.round_trip)
     }
 

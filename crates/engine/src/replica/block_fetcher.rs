@@ -14,7 +14,7 @@ const OVERTAKEN_PROPOSAL_DELAY: Duration = Duration::from_millis(15);
 /// If every node asked the leader, its link would fill and make the next blocks overdue too. So a
 /// repeated request goes to it with a probability that gives it about this many, times the attempts.
 const LEADER_REQUEST_COUNT: usize = 8;
-/// It gets fewer requests for large blocks, whose answers would exceed this.
+/// The leader gets fewer requests for large blocks, whose answers would exceed this.
 const LEADER_REQUEST_BYTES: usize = 1 << 20;
 /// A node whose head is further behind the highest commit has one request for ancestors at a time.
 const MAX_LAG_ROUNDS: u64 = 16;

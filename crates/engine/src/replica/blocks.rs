@@ -64,8 +64,8 @@ impl Replica {
     ) -> Result<(), ConsensusError> {
         let (header, now) = (&proposal.header, host.get_time().monotonic);
         let live = self.epochs.find_epoch(header.epoch);
-        let live = live.filter(|it| {
-            it.state.get_validators().find_peer(&sender.peer) == Some(header.proposer)
+        let live = live.filter(|live| {
+            live.state.get_validators().find_peer(&sender.peer) == Some(header.proposer)
         });
         let Some(live) = live else { return Ok(()) };
         tracing::trace!(epoch = %header.epoch, round = %header.round, "received a header");
@@ -229,7 +229,7 @@ impl Replica {
         now: Duration,
     ) -> Result<(), ConsensusError> {
         let mut results =
-            self.epochs.iter_mut().map(|it| it.consensus.add_payload(block_hash, &payload));
+            self.epochs.iter_mut().map(|live| live.consensus.add_payload(block_hash, &payload));
         let block = results.find_map(Result::transpose).transpose()?;
         drop(results);
         block.into_iter().for_each(|block| self.record_proposed_block(&block, now));

@@ -26,7 +26,7 @@ const MIN_REPORTED_ABSENCE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct CommandPool {
-    /// It is verified, and has not committed.
+    /// The command is verified, and has not committed.
     pub pending: Option<ReconfigurationCommand>,
     pub announcements: AnnouncementPool,
     /// The epoch and the sequence number of the placement that the reports are for.

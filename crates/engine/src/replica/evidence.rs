@@ -37,7 +37,8 @@ impl PendingEvidence {
             ProgressEvidence::Handoff(_) => EvidenceKind::Handoff,
         };
         let key = (evidence.get_signing_epoch(), kind);
-        let get_height = |it: &ProgressEvidence| it.raise_floor(ResumeFloor::default()).height;
+        let get_height =
+            |evidence: &ProgressEvidence| evidence.raise_floor(ResumeFloor::default()).height;
         if self.0.get(&key).is_some_and(|known| get_height(known) >= get_height(evidence)) {
             return false;
         }

@@ -9,7 +9,7 @@ use crate::Host;
 
 pub struct Failover {
     pub keyring: Keyring,
-    /// It has every signature of its `covered_keys`, unless the signer's disk was restored.
+    /// The record has every signature of its `covered_keys`, unless the signer's disk was restored.
     pub record: SafetyRecord,
     pub generation_number: u64,
     /// Whether a recovered node has offered its record to the signer's present process, which

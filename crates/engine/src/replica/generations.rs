@@ -37,7 +37,7 @@ struct Claim {
 }
 
 pub(super) struct Generations {
-    /// It is ahead of that of the state until `Recover` has committed.
+    /// The lineage is ahead of that of the state until `Recover` has committed.
     pub lineage: Lineage,
     /// A newer lineage, which waits until the executor is idle.
     proven_lineage: Option<Lineage>,

@@ -1,6 +1,6 @@
 //! The actor on the commit path: it runs consensus, and connects it to the other actors.
 //!
-//! It never blocks and never touches the disk. Its components own their state and know nothing of
+//! The replica never blocks and never touches the disk. Its components own their state and know nothing of
 //! each other, so the methods of [`Replica`] only carry messages and effects between them.
 
 mod announcements;

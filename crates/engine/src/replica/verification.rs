@@ -50,7 +50,8 @@ impl VerificationQueue {
         let superseded_ids = &self.session_ids[..self.session_ids.len().saturating_sub(1)];
         self.blocks.retain(|(hash, block)| {
             let live = epochs.find_epoch(block.header.epoch);
-            let Some(live) = live.filter(|it| it.consensus.get_core().is_awaiting_approval(hash))
+            let Some(live) =
+                live.filter(|live| live.consensus.get_core().is_awaiting_approval(hash))
             else {
                 return false;
             };

@@ -146,9 +146,10 @@ impl Fixture {
             .zip(0..)
             .filter(|(_, index)| self.is_legacy || landmarks.get_weight(*index) > 0);
         let reports = reporters.map(|(&reporter, index)| {
-            let row_ms: Vec<_> = seeds.iter().map(|&it| get_round_trip_ms(reporter, it)).collect();
-            RoundTripReport::new(state, index, &row_ms, |it| {
-                derive_keys(reporter).expose_identity_key().sign(it)
+            let row_ms: Vec<_> =
+                seeds.iter().map(|&seed| get_round_trip_ms(reporter, seed)).collect();
+            RoundTripReport::new(state, index, &row_ms, |message| {
+                derive_keys(reporter).expose_identity_key().sign(message)
             })
         });
         Placement::new(state, reports)
@@ -161,7 +162,8 @@ impl Fixture {
     pub fn list_preferred_seeds(&self) -> Vec<u64> {
         let state = &self.machine.state;
         let leaders = state.get_preferred_leaders().iter();
-        let mut seeds: Vec<_> = leaders.map(|it| get_seed(&state.get_validators()[*it])).collect();
+        let mut seeds: Vec<_> =
+            leaders.map(|leader| get_seed(&state.get_validators()[*leader])).collect();
         seeds.sort_unstable();
         seeds
     }

@@ -91,7 +91,9 @@ fn less_than_a_third_cannot_move_a_score_outside_the_honest_values() {
         let validators = fixture.machine.state.get_validators().clone();
         let mut placement = fixture
             .build_placement(|seed, _| if seed < 3 { false_ms } else { 70 + 10 * seed as u16 });
-        placement.reports.retain(|it| !absent_seeds.contains(&get_seed(&validators[it.reporter])));
+        placement
+            .reports
+            .retain(|report| !absent_seeds.contains(&get_seed(&validators[report.reporter])));
         assert_eq!(fixture.apply_placement(placement), EpochTransition::LeadersSelected);
         let scores_ms = &fixture.machine.state.leader_preference.scores_ms;
         let is_honest = |score_ms| (100..=160).contains(score_ms);
@@ -114,18 +116,31 @@ fn invalid_placement_is_refused() {
     let short_report = RoundTripReport::new(state, 0, &[1], |_| Default::default());
     for (placement, expected) in [
         (valid.clone(), None),
-        (edit_placement(&|it| it.reports.truncate(3)), None),
-        (edit_placement(&|it| it.reports.truncate(2)), Some("hold 200 stake, but 267")),
+        (edit_placement(&|edited| edited.reports.truncate(3)), None),
+        (edit_placement(&|edited| edited.reports.truncate(2)), Some("hold 200 stake, but 267")),
         (old.clone(), Some("sequence number 0, expected 1")),
         (Placement::new(state, old.reports.clone()), Some("not signed for this epoch")),
-        (edit_placement(&|it| it.start_block_hash = Hash::default()), Some("for the epoch that")),
-        (edit_placement(&|it| it.reports[1] = it.reports[0].clone()), Some("increasing order")),
-        (edit_placement(&|it| it.reports[3].reporter = 4), Some("is 4, expected less than 4")),
-        (edit_placement(&|it| it.reports[0] = short_report.clone()), Some("list 4 round trips")),
+        (
+            edit_placement(&|edited| edited.start_block_hash = Hash::default()),
+            Some("for the epoch that"),
+        ),
+        (
+            edit_placement(&|edited| edited.reports[1] = edited.reports[0].clone()),
+            Some("increasing order"),
+        ),
+        (
+            edit_placement(&|edited| edited.reports[3].reporter = 4),
+            Some("is 4, expected less than 4"),
+        ),
+        (
+            edit_placement(&|edited| edited.reports[0] = short_report.clone()),
+            Some("list 4 round trips"),
+        ),
     ] {
         let command = ReconfigurationCommand::Placement(Arc::new(placement));
         let actual = verify_command(state, &command).err().map(|error| error.to_string());
-        let is_match = actual.as_ref().zip(expected).is_some_and(|(it, part)| it.contains(part));
+        let is_match =
+            actual.as_ref().zip(expected).is_some_and(|(message, part)| message.contains(part));
         assert!(is_match || actual.as_deref() == expected, "{actual:?}, expected {expected:?}");
     }
     fixture.finish_epoch();
@@ -183,7 +198,7 @@ fn first_leader_is_the_proposer_if_it_stays_and_otherwise_a_ready_signer() {
     let set = build_equal_set(0..4);
     let mut switch = build_switch(&set);
     for (term, absent) in
-        [Term(0), Term::FIRST].into_iter().flat_map(|it| [it; 4].into_iter().zip(0..))
+        [Term(0), Term::FIRST].into_iter().flat_map(|term| [term; 4].into_iter().zip(0..))
     {
         switch.readiness.signers = (0..4).filter(|index| *index != absent).collect();
         for proposer in 0..4 {
@@ -202,7 +217,7 @@ fn first_leader_is_the_proposer_if_it_stays_and_otherwise_a_ready_signer() {
 #[test]
 fn sampled_first_leader_is_preferred_and_depends_only_on_the_group_key() {
     let (outgoing, incoming) =
-        (build_equal_set([9]), build_set((0..6).map(|it| (it, 100 + 50 * it))));
+        (build_equal_set([9]), build_set((0..6).map(|seed| (seed, 100 + 50 * seed))));
     let header = Header { round: Term::FIRST.get_first_round(), ..Header::default() };
     let mut switch = build_switch(&incoming);
     switch.readiness.signers = (1..6).collect();

@@ -22,7 +22,8 @@ fn handoff_passes_through_each_phase_once() {
         (fixture.term, fixture.machine.head.round) = (term, term.get_first_round().next());
         let mut expected = vec![(2, EpochTransition::Frozen), (3, EpochTransition::KeyCommitted)];
         expected.extend(switch);
-        let mut actual: Vec<_> = (2..last_height).map(|it| (it, fixture.advance_phase())).collect();
+        let mut actual: Vec<_> =
+            (2..last_height).map(|height| (height, fixture.advance_phase())).collect();
         actual.retain(|(_, transition)| *transition != EpochTransition::None);
         assert_eq!(actual, expected);
         let ended = Box::new(fixture.machine.state.summary.clone());

@@ -82,7 +82,7 @@ fn withdrawal_restarts_the_session_and_other_changes_keep_their_epochs() {
     assert_eq!(chain.commit_action(5, Action::Withdraw { epoch: Epoch(2) }), NOT_LATE);
     assert_eq!(chain.commit_action(5, WITHDRAWAL), expect_change(1));
     let after = chain.ledger.get_view().clone();
-    let [old, new] = [&before, &after].map(|it| it.phase.get_session().unwrap().session_id);
+    let [old, new] = [&before, &after].map(|state| state.phase.get_session().unwrap().session_id);
     assert_ne!(old, new);
     assert_eq!(after.summary, before.summary);
     for expected in [vec![0, 1, 2, 3], vec![0, 1, 2, 3, 6]] {
@@ -176,7 +176,8 @@ fn ninth_vote_of_an_owner_replaces_its_oldest() {
     let mut chain = start_chain(build_parameters());
     let propose = |stake| Proposal::Admit { account: derive_account(5), stake: Stake(stake) };
     (1..=9).for_each(|stake| _ = commit_vote(&mut chain, 0, &propose(stake)));
-    let open = chain.ledger.summarize_governance().proposals.into_iter().map(|it| it.proposal);
+    let open =
+        chain.ledger.summarize_governance().proposals.into_iter().map(|summary| summary.proposal);
     assert_eq!(open.collect::<Vec<_>>(), (2..=9).map(propose).collect::<Vec<_>>());
 }
 
@@ -207,7 +208,8 @@ fn parameters_change_at_the_handoff_that_a_stake_change_would() {
     chain.advance_phase();
     let second = ParameterChanges { block_interval_ms: Some(50), ..Default::default() };
     assert_eq!(pass_proposal(&mut chain, propose(second)), expect_pass(2));
-    let select = |it: &Parameters| (it.epoch_duration_ms, it.block_interval_ms);
+    let select =
+        |parameters: &Parameters| (parameters.epoch_duration_ms, parameters.block_interval_ms);
     for expected in [(10_000, 30), (20_000, 30), (20_000, 50), (20_000, 50)].windows(2) {
         let actual =
             [chain.ledger.get_parameters(), chain.ledger.get_next_parameters()].map(select);
@@ -381,7 +383,9 @@ fn validator_that_restored_its_keys_stays_when_its_frozen_set_is_replaced() {
     chain.finish_epoch();
     let validators = chain.ledger.get_view().get_validators().clone();
     assert_eq!(list_seeds(&validators), [1, 2, 7]);
-    assert!(chain.ledger.iter_pending_set().all(|it| validators.get_members().contains(it)));
+    assert!(
+        chain.ledger.iter_pending_set().all(|member| validators.get_members().contains(member))
+    );
     let unbondings: Vec<_> = chain.ledger.iter_unbonding_stake().collect();
     assert_eq!(unbondings, [(derive_account(3), Amount(100))]);
     assert_eq!(commit_vote(&mut chain, 7, &propose_removal(1)), Outcome::VoteRecorded);
@@ -445,7 +449,8 @@ fn one_vote_replaces_a_frozen_set_of_more_than_32_members_and_advances_its_unbon
     chain.finish_epoch();
     assert_eq!(chain.ledger.get_view().get_validators().get_total_stake(), 4 * 90);
     let unbondings = chain.ledger.get_account(&derive_account(0)).unbondings;
-    let actual: Vec<_> = unbondings.iter().map(|it| (it.amount, it.effective_epoch)).collect();
+    let actual: Vec<_> =
+        unbondings.iter().map(|unbonding| (unbonding.amount, unbonding.effective_epoch)).collect();
     assert_eq!(actual, [(Amount(10), Epoch(1))]);
 }
 

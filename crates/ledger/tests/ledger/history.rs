@@ -16,7 +16,9 @@ fn rewind_to(chain: &TestChain, seed: u64, log_size: u64) -> Result<Amount, Rewi
     let account = derive_account(seed);
     let entries = chain.history.iter().flat_map(|(_, executed)| &executed.entries);
     let entries: Vec<LogEntry> = entries
-        .filter(|it| it.position.0 >= log_size && it.iter_accounts().any(|it| *it == account))
+        .filter(|entry| {
+            entry.position.0 >= log_size && entry.iter_accounts().any(|named| *named == account)
+        })
         .cloned()
         .collect();
     rewind_balance(&chain.ledger, &account, &entries)

@@ -18,8 +18,8 @@ pub fn build_placement(chain: &TestChain, round_trips_ms: [u16; 4]) -> Reconfigu
     }
     let reports = (0..4).map(|seed| {
         let keys = derive_keys(seed);
-        RoundTripReport::new(view, find_index(chain, seed), &ordered_ms, |it| {
-            keys.expose_identity_key().sign(it)
+        RoundTripReport::new(view, find_index(chain, seed), &ordered_ms, |message| {
+            keys.expose_identity_key().sign(message)
         })
     });
     ReconfigurationCommand::Placement(Arc::new(Placement::new(view, reports)))

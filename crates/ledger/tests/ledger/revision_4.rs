@@ -464,7 +464,8 @@ fn upgrade_keeps_the_vote_of_an_owner_that_revision_3_has_recorded() {
 fn encode_legacy_state(actions: Vec<(u64, Action)>) -> Vec<Option<Vec<u8>>> {
     let mut chain =
         start_legacy_chain(Parameters { has_stake_limits: false, ..build_parameters() });
-    let transactions = actions.into_iter().map(|(seed, it)| chain.build_transaction(seed, it));
+    let transactions =
+        actions.into_iter().map(|(seed, action)| chain.build_transaction(seed, action));
     let transactions = transactions.collect();
     for entry in chain.commit_block(transactions, None).entries {
         assert!(!matches!(entry.outcome, Rejected(_)), "{entry:?}");

@@ -112,7 +112,10 @@ impl Model {
             (proof.is_some() && is_duplicate, Rejection::DuplicateKey),
             (proof == Some(false), Rejection::InvalidKeyProof),
         ];
-        failures.into_iter().find(|(has_failed, _)| *has_failed).map_or(Ok(()), |it| Err(it.1))?;
+        failures
+            .into_iter()
+            .find(|(has_failed, _)| *has_failed)
+            .map_or(Ok(()), |failure| Err(failure.1))?;
         self.balances[sender as usize] -= u128::from(stake.saturating_sub(old_stake));
         self.unbondings.push((sender, old_stake.saturating_sub(stake), self.sets.len()));
         self.pending.remove(&sender);

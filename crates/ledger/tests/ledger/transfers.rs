@@ -51,7 +51,8 @@ fn one_block_gives_the_result_of_one_block_for_each_transfer() {
         .flat_map(|transfer| single.commit_block(vec![transfer], None).entries);
     let get_result = |entry: LogEntry| (entry.transaction, entry.outcome);
     assert!(single_entries.map(get_result).eq(entries.iter().cloned().map(get_result)));
-    let accepted_count = entries.iter().filter(|it| it.outcome == Outcome::Transferred).count();
+    let accepted_count =
+        entries.iter().filter(|entry| entry.outcome == Outcome::Transferred).count();
     assert!((100..900).contains(&accepted_count), "{accepted_count} transfers were accepted");
     assert!(batched.ledger.iter_balances().eq(single.ledger.iter_balances()));
 }

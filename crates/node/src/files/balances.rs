@@ -137,7 +137,7 @@ fn stream_rows(
 
 /// Returns the rows in the order of the file, which `balances_hash` depends on.
 ///
-/// It skips every line that begins with `#`, so the caller must compare `balances_hash`.
+/// The reader skips every line that begins with `#`, so the caller must compare `balances_hash`.
 pub fn read_balances(path: &Path) -> Result<BalanceTable, FileError> {
     let mut table = BalanceTable::default();
     stream_rows(path, parse_row, |rows| table.append_rows(rows)).map(|()| table)

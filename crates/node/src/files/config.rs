@@ -204,9 +204,11 @@ impl Config {
             ..
         } = &mut config;
         let required_paths = [genesis_file, balances_file, key_file, data_directory];
-        let remote_signer_paths = remote_signer.iter_mut().map(|it| &mut it.connection_key_file);
-        let signer_paths =
-            signer.iter_mut().flat_map(|it| [&mut it.connection_key_file, &mut it.record_file]);
+        let remote_signer_paths =
+            remote_signer.iter_mut().map(|table| &mut table.connection_key_file);
+        let signer_paths = signer
+            .iter_mut()
+            .flat_map(|table| [&mut table.connection_key_file, &mut table.record_file]);
         for file in required_paths
             .into_iter()
             .chain(passphrase_file)

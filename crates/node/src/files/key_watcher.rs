@@ -34,7 +34,7 @@ impl KeyFileWatcher {
         Ok((file, watcher))
     }
 
-    /// It has the key file's passphrase, if that file is encrypted.
+    /// The source has the key file's passphrase, if that file is encrypted.
     pub(crate) fn get_passphrase_source(&mut self) -> &mut PassphraseSource {
         &mut self.source
     }

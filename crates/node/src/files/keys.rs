@@ -21,7 +21,7 @@ use super::{
 };
 
 const KEY_FORMAT_VERSION: u32 = 1;
-/// It exceeds the size of any key file, so that no buffer grows and leaves a copy of a seed behind.
+/// The capacity exceeds the size of any key file, so that no buffer grows and leaves a copy of a seed behind.
 const PLAINTEXT_CAPACITY_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -95,7 +95,8 @@ impl Passphrase {
     pub(super) fn encrypt(&self, plaintext: &[u8]) -> Result<String, String> {
         let mut recipient = age::scrypt::Recipient::new(self.0.clone());
         recipient.set_work_factor(WORK_FACTOR);
-        let text = age::encrypt_and_armor(&recipient, plaintext).map_err(|it| it.to_string())?;
+        let text =
+            age::encrypt_and_armor(&recipient, plaintext).map_err(|error| error.to_string())?;
         match *self.decrypt(&text)? == plaintext {
             true => Ok(text),
             false => Err("the encrypted key does not decrypt to the original".into()),

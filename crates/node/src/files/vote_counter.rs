@@ -1,7 +1,7 @@
 //! The vote counter: how far the durable safety record had come, kept outside the data directory.
 //!
 //! The counter is never ahead of a record that was durable, so a record behind it was rolled back.
-//! It may lag, which only hides a rollback of that length. The file also holds the key's seal, which
+//! The counter may lag, which only hides a rollback of that length. The file also holds the key's seal, which
 //! therefore outlives the data directory.
 
 use std::fs::File;

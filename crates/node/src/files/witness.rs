@@ -1,7 +1,7 @@
 //! The witnesses: one small file for each key and chain, in a tmpfs directory.
 //!
 //! A witness survives the node's process but not its machine, so no restore of a disk brings it back.
-//! It names its data directory by device, inode and creation time, which no copy shares. Only the
+//! The witness names its data directory by device, inode and creation time, which no copy shares. Only the
 //! node's user may write the directory. Nothing is synced, because nothing is meant to be durable.
 //!
 //! A missing witness costs an operator's confirmation, while an outdated one could hide a rollback.

@@ -73,7 +73,7 @@ impl Api {
                     let positions = start..start + entries.len() as u64;
                     Ok(Activity { positions, accounts: accounts.collect() })
                 });
-                let activity = result.await.ok().filter(|it| it.positions.end == size);
+                let activity = result.await.ok().filter(|activity| activity.positions.end == size);
                 self.activity.newest.send_replace(activity.unwrap_or(Activity::create_empty(size)));
                 next = size;
             }

@@ -12,7 +12,8 @@ const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(3600);
 fn parse_origin(text: &str) -> Option<HeaderValue> {
     let uri: Uri = text.parse().ok()?;
     let (scheme, host) = (uri.scheme_str()?, uri.host()?);
-    let default_port = [("http", 80), ("https", 443)].into_iter().find(|it| it.0 == scheme)?.1;
+    let default_port =
+        [("http", 80), ("https", 443)].into_iter().find(|entry| entry.0 == scheme)?.1;
     let port = uri.port_u16().filter(|port| *port != default_port).map(|port| format!(":{port}"));
     let canonical = format!("{scheme}://{host}{}", port.unwrap_or_default()).to_ascii_lowercase();
     text.parse().ok().filter(|_| text == canonical && !host.contains('*'))

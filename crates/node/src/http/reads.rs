@@ -147,7 +147,7 @@ impl Api {
     }
 
     /// Waits for `event` and then for a permit, which the long poll holds until its page is encoded.
-    /// It needs no permit if `event` has already occurred, since no other poll wakes with it.
+    /// The poll needs no permit if `event` has already occurred, since no other poll wakes with it.
     pub(super) async fn wait_for_wakeup<T>(
         &self,
         event: impl Future<Output = T>,

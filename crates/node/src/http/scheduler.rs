@@ -159,7 +159,7 @@ impl Scheduler {
 }
 
 struct State {
-    /// It rises by 1 with each read.
+    /// The score rises by 1 with each read.
     read_score: f64,
     updated_at: Instant,
     executor: Executor,

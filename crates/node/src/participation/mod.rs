@@ -36,7 +36,7 @@ const MAX_UNWRITTEN_RECORDS: usize = 64;
 struct State {
     /// The current epoch's record is the last. The others have not been written since they ended.
     records: VecDeque<EpochRecord>,
-    /// It has at most [`MAX_VALIDATORS`] elements.
+    /// `unverified_conflicts` has at most [`MAX_VALIDATORS`] elements.
     unverified_conflicts: Vec<(Arc<EpochState>, ConflictingVotes)>,
     is_stopping: bool,
 }
@@ -125,7 +125,7 @@ impl ParticipationStore {
         self.state.lock().records.iter().find(|record| record.epoch == epoch).cloned()
     }
 
-    /// It may block on the disk.
+    /// The read may block on the disk.
     pub(crate) fn read_record(&self, epoch: Epoch) -> Result<Option<EpochRecord>, FileError> {
         match self.find_record(epoch) {
             Some(record) => Ok(Some(record)),
@@ -133,7 +133,7 @@ impl ParticipationStore {
         }
     }
 
-    /// It blocks on the disk.
+    /// The read blocks on the disk.
     pub(crate) fn read_conflicts(&self, epoch: Epoch) -> Result<Vec<ConflictProof>, FileError> {
         read_optional_json(&self.get_conflicts_path(epoch)).map(Option::unwrap_or_default)
     }

@@ -29,7 +29,7 @@ pub(super) fn check_identities(
             return Err(RecoveryError::Genesis { file, expected, actual: report.genesis_hash });
         }
         if let Some(other) =
-            report.identity_keys.iter().find_map(|it| files_by_key.insert(it, name))
+            report.identity_keys.iter().find_map(|key| files_by_key.insert(key, name))
         {
             return Err(RecoveryError::DuplicateKey { file, other_file: other.clone() });
         }

@@ -117,7 +117,8 @@ impl<'a> Evidence<'a> {
 
     /// Lists the blocks from a committed head, or from the epoch's start, to the certified block.
     fn find_path(&self, certificate: &Certificate) -> Option<Vec<Block>> {
-        let is_head = |hash| self.reports.iter().any(|(_, it)| it.state.head.block_hash == hash);
+        let is_head =
+            |hash| self.reports.iter().any(|(_, report)| report.state.head.block_hash == hash);
         let (mut target, mut path) = (certificate.get_target(), Vec::new());
         while target.round > Round(0) && !is_head(target.block_hash) {
             let block = *self.blocks.get(&target.block_hash)?;

@@ -146,7 +146,8 @@ impl Fixture {
     /// Returns a block of epoch 0 on `parent`, or on genesis. Blocks differ by `timestamp_ms`.
     pub fn build_header(&self, parent: Option<&Header>, round: Round, timestamp_ms: u64) -> Header {
         let root = (Round(0), self.genesis.compute_hash());
-        let (parent_round, parent_hash) = parent.map_or(root, |it| (it.round, it.compute_hash()));
+        let (parent_round, parent_hash) =
+            parent.map_or(root, |header| (header.round, header.compute_hash()));
         let parent = QuorumCertificate::from_block(Epoch(0), parent_round, parent_hash);
         Header { round, timestamp_ms, parent, ..Header::default() }
     }

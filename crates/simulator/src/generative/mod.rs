@@ -1,6 +1,6 @@
 //! The generative adversary: a Byzantine validator that follows sampled strategies, not scripts.
 //!
-//! It runs an honest engine, and mutates, recombines, drops and repeats that engine's messages and
+//! The adversary runs an honest engine, and mutates, recombines, drops and repeats that engine's messages and
 //! those that it receives ([`fields`]). It also generates branches of blocks, and delivers them in
 //! every message that can carry a block ([`branches`]). It then recomputes hashes and signs with the
 //! validator's keys ([`repair`]), so that the result reaches the checks behind the signatures.

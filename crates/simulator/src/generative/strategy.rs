@@ -158,7 +158,7 @@ impl BranchRule {
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Strategy {
-    /// It selects the kinds of message that are mutated or dropped, and the recipients.
+    /// The seed selects the kinds of message that are mutated or dropped, and the recipients.
     pub seed: u64,
     pub duration: Duration,
     /// The time between two branches or unprompted messages.

@@ -33,7 +33,7 @@ pub fn start_regional_network(seed: u64) -> Result<(Simulation, Vec<Vec<NodeInde
     let find_node = |index| simulation.find_node(index).unwrap();
     let groups = groups.take().into_iter();
     let aggregators =
-        groups.map(|it| it.aggregators.into_iter().map(find_node).collect()).collect();
+        groups.map(|group| group.aggregators.into_iter().map(find_node).collect()).collect();
     Ok((simulation, aggregators))
 }
 
@@ -75,8 +75,10 @@ fn check_byzantine_aggregators(seed: u64, misbehavior: Misbehavior) -> Outcome {
 
 #[test]
 fn votes_get_past_aggregators_that_lose_power() -> Outcome {
-    check_faulty_aggregators(1, |it, nodes| it.inject_fault(nodes, Fault::PowerLoss, INDEFINITELY))
-        .map(drop)
+    check_faulty_aggregators(1, |simulation, nodes| {
+        simulation.inject_fault(nodes, Fault::PowerLoss, INDEFINITELY)
+    })
+    .map(drop)
 }
 
 #[test]

@@ -43,7 +43,10 @@ fn run_with_misbehaviors(seed: u64, misbehaviors: &[Misbehavior], count: u64) ->
     config.chain.epoch_duration_ms = 300;
     let mut simulation = Simulation::new(config)?;
     [1, 2].into_iter().for_each(|node| simulation.make_byzantine(node, misbehaviors, 90));
-    while misbehaviors.iter().any(|it| get_count(&simulation, it.get_name()) < count) {
+    while misbehaviors
+        .iter()
+        .any(|misbehavior| get_count(&simulation, misbehavior.get_name()) < count)
+    {
         assert!(get_phase(&simulation).0 < 120, "{:?}", simulation.get_report());
         wait_for_handoffs(&mut simulation, 1)?;
     }
@@ -81,8 +84,8 @@ fn a_joiner_that_missed_the_whole_dkg_signs_after_it_returns() -> Outcome {
     simulation.change_stake(StakeChange::Join { stake: 1 })?;
     simulation.inject_fault(&[3], Fault::Kill, INDEFINITELY)?;
     // Clients submit to random nodes, so the stopped node can delay the join past one freeze.
-    simulation.run_until(TIMEOUT, |it| {
-        it.get_model().get_current().validators.get_members().len() == 4
+    simulation.run_until(TIMEOUT, |simulation| {
+        simulation.get_model().get_current().validators.get_members().len() == 4
     })?;
     let epoch = get_phase(&simulation).0;
     simulation.start_node(3)?;
@@ -105,8 +108,9 @@ fn the_dkg_does_not_wait_for_stopped_and_slow_dealers() -> Outcome {
     // Large enough to travel in shards.
     let ids = simulation.submit_transfers(9, 1000);
     simulation.run_until(5 * SECOND, |simulation| get_phase(simulation).0 == 1)?;
-    let is_committed =
-        |it: &Simulation| ids.iter().all(|id| it.get_model().positions.contains_key(id));
+    let is_committed = |simulation: &Simulation| {
+        ids.iter().all(|id| simulation.get_model().positions.contains_key(id))
+    };
     simulation.run_until(5 * SECOND, is_committed)
 }
 

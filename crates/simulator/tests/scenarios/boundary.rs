@@ -84,7 +84,7 @@ fn a_leaver_with_the_only_proof_of_the_switch_passes_it_on() -> Outcome {
             if matches!(payload, Delivery::Inline(payload) if payload.get_switch().is_some()) {
                 boundary = Some(header.get_switch_boundary());
             }
-            if header.epoch == Epoch(0) && boundary.is_some_and(|it| header.height >= it) {
+            if header.epoch == Epoch(0) && boundary.is_some_and(|height| header.height >= height) {
                 last_rounds.insert(header.round);
             }
         }
@@ -92,9 +92,11 @@ fn a_leaver_with_the_only_proof_of_the_switch_passes_it_on() -> Outcome {
             (kind, target.epoch) == (VoteKind::Commit, Epoch(0))
                 && last_rounds.contains(&target.round)
         };
-        let has_final_vote = find_votes(packet).is_some_and(|(kind, it)| is_final(kind, &it));
-        let has_proof =
-            list_certificates(packet.content).iter().any(|it| is_final(it.kind, it.get_target()));
+        let has_final_vote =
+            find_votes(packet).is_some_and(|(kind, target)| is_final(kind, &target));
+        let has_proof = list_certificates(packet.content)
+            .iter()
+            .any(|certificate| is_final(certificate.kind, certificate.get_target()));
         let is_catch_up = matches!(packet.content, Content::Sync(_)) && packet.sender == LEAVER;
         drop_if(packet.recipient != LEAVER && (has_final_vote || has_proof || is_catch_up))
     });

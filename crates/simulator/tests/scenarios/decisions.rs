@@ -167,7 +167,8 @@ fn consensus_follows_a_changed_leader_term() -> Outcome {
     simulation.submit_votes(&Proposal::SetParameters { changes });
     let mut highest_indices = [0; 2];
     simulation.run_until(TIMEOUT, |simulation| {
-        let head = simulation.get_status(0).map(|it| (it.view.get_epoch().0, it.head.round));
+        let head =
+            simulation.get_status(0).map(|status| (status.view.get_epoch().0, status.head.round));
         let Some((epoch @ 0..2, round)) = head else { return true };
         let (highest, index) = (&mut highest_indices[epoch as usize], round.get_index());
         // The tail after a switch extends its leader's term by 16 blocks.

@@ -97,9 +97,10 @@ impl ScriptedLeader {
             }
             Verdict::Deliver
         });
-        simulation.run_until(3600 * SECOND, |it| {
+        simulation.run_until(3600 * SECOND, |simulation| {
             let round = inbox.borrow().last_header.as_ref().map(|header| header.round);
-            round.is_some_and(|round| round.get_index() == 1) && get_phase(it).1 == Stage::Active
+            round.is_some_and(|round| round.get_index() == 1)
+                && get_phase(simulation).1 == Stage::Active
         })?;
         inbox.borrow_mut().is_engine_muted = true;
         let parent = inbox.borrow().last_header.clone().unwrap();
@@ -178,7 +179,7 @@ impl ScriptedLeader {
         let term = self.round.get_term();
         let mut blocks = Vec::new();
         for round in [term.get_first_round(), term.get_last_round()] {
-            let parent = blocks.first().map_or(&self.parent, |it: &Block| &it.header);
+            let parent = blocks.first().map_or(&self.parent, |block: &Block| &block.header);
             if round > parent.round {
                 blocks.insert(0, self.create_child(parent, round, Default::default()));
             }
@@ -231,7 +232,7 @@ fn check_future_round_ancestors(block_count: u64) -> Outcome {
     let mut blocks: Vec<Block> = Vec::new();
     for index in 0..block_count {
         let round = Round(Term(1_000_000).get_first_round().0 + index);
-        let parent = blocks.last().map_or(&leader.parent, |it| &it.header);
+        let parent = blocks.last().map_or(&leader.parent, |block| &block.header);
         let mut block = leader.create_child(parent, round, payload.clone());
         block.header.height = leader.parent.height;
         blocks.push(block);
@@ -332,8 +333,8 @@ fn fetched_handovers_get_no_vote_two_terms_ahead() -> Outcome {
     let term = leader.round.get_term();
     let terms = (term.0..=term.0 + 3).map(Term);
     let mut blocks: Vec<Block> = Vec::new();
-    for round in terms.flat_map(|it| [it.get_first_round(), it.get_last_round()]).skip(1) {
-        let parent = blocks.first().map_or(&leader.parent, |it| &it.header);
+    for round in terms.flat_map(|term| [term.get_first_round(), term.get_last_round()]).skip(1) {
+        let parent = blocks.first().map_or(&leader.parent, |block| &block.header);
         blocks.insert(0, leader.create_child(parent, round, Default::default()));
     }
     leader.propose_unvotable_block(blocks[0].header.compute_hash());
@@ -342,7 +343,7 @@ fn fetched_handovers_get_no_vote_two_terms_ahead() -> Outcome {
     assert_eq!(get_term(&leader.simulation, HONEST_NODE), term);
     let inbox = leader.inbox.borrow();
     let voted_term =
-        inbox.votes.iter().map(|(_, it)| it.target.round.get_term()).max().unwrap_or_default();
+        inbox.votes.iter().map(|(_, vote)| vote.target.round.get_term()).max().unwrap_or_default();
     assert!(voted_term <= term.next(), "a vote in term {voted_term}, with current term {term}");
     Ok(())
 }

@@ -15,7 +15,8 @@ fn start_stable_network(seed: u64) -> Result<(Simulation, NodeIndex, NodeIndex),
     let mut config = Config::new(seed, vec![1; 4]);
     (config.chain.epoch_duration_ms, config.chain.leader_term_rounds) = (600_000, 10_000);
     let mut simulation = Simulation::new(config)?;
-    simulation.run_until(TIMEOUT, |it| (0..4).all(|node| is_current_in(it, node, 0)))?;
+    simulation
+        .run_until(TIMEOUT, |simulation| (0..4).all(|node| is_current_in(simulation, node, 0)))?;
     wait_for_blocks(&mut simulation, 5)?;
     let leader = simulation.find_leader().unwrap();
     Ok((simulation, leader, (leader + 1) % 4))

@@ -82,7 +82,7 @@ fn blocks_of_the_next_epoch_execute_only_after_a_delayed_tail() -> Outcome {
                 *has_commit |= it.kind == handoff_types::VoteKind::Commit;
                 Verdict::Deliver
             }
-            _ => drop_if(find_votes(packet).is_some_and(|(_, it)| it.epoch == Epoch(0))),
+            _ => drop_if(find_votes(packet).is_some_and(|(_, target)| target.epoch == Epoch(0))),
         }
     });
     simulation.run_until(TIMEOUT, |_| *has_next_commit.borrow())?;

@@ -21,8 +21,9 @@ fn start_distant_network(seed: u64, epoch_duration_ms: u64) -> Result<Simulation
     config.max_latency = Duration::from_millis(80);
     (config.chain.epoch_duration_ms, config.chain.leader_term_rounds) = (epoch_duration_ms, 64);
     let mut simulation = Simulation::new(config)?;
-    simulation
-        .run_until(TIMEOUT, |it| (0..VALIDATOR_COUNT).all(|node| is_current_in(it, node, 0)))?;
+    simulation.run_until(TIMEOUT, |simulation| {
+        (0..VALIDATOR_COUNT).all(|node| is_current_in(simulation, node, 0))
+    })?;
     simulation.run_for(SECOND).map(|()| simulation)
 }
 
@@ -205,9 +206,9 @@ fn count_votes_for_shard(edit_payload: fn(&mut Payload)) -> Result<usize, Violat
     proposal.header.payload_hash = content.compute_hash();
     let block_hash = proposal.header.compute_hash();
     let voters = filter_with_state(&mut simulation, move |voters: &mut BTreeSet<_>, packet| {
-        if find_votes(packet)
-            .is_some_and(|(kind, it)| (kind, it.block_hash) == (VoteKind::Prepare, block_hash))
-        {
+        if find_votes(packet).is_some_and(|(kind, target)| {
+            (kind, target.block_hash) == (VoteKind::Prepare, block_hash)
+        }) {
             voters.insert(packet.sender);
         }
         Verdict::Deliver
@@ -248,7 +249,7 @@ fn a_payload_that_names_the_rules_of_an_earlier_release_gets_no_vote() -> Outcom
 fn an_observer_closes_a_gap_in_its_commits_without_a_stall() -> Outcome {
     let mut simulation = start_distant_network(9, LONG_EPOCH_MS)?;
     let observer = simulation.add_observer()?;
-    simulation.run_until(TIMEOUT, |it| is_current_in(it, observer, 0))?;
+    simulation.run_until(TIMEOUT, |simulation| is_current_in(simulation, observer, 0))?;
     simulation.run_for(3 * SECOND)?;
     // The numbers of pages and of the probes that a stalled node sends.
     let counts = filter_with_state(&mut simulation, move |counts: &mut [usize; 2], packet| {

@@ -134,7 +134,9 @@ fn a_snapshot_of_a_later_epoch_discards_the_answers_to_a_recovery_challenge() ->
         drop_if(packet.recipient == recovering_node && !is_progress && !is_sync)
     });
     simulation.run_until(TIMEOUT, |simulation| {
-        simulation.get_status(recovering_node).is_some_and(|it| it.view.get_epoch() >= Epoch(3))
+        simulation
+            .get_status(recovering_node)
+            .is_some_and(|status| status.view.get_epoch() >= Epoch(3))
     })?;
     // The node stalls again before it executes a block.
     simulation.set_filter(move |packet| drop_if(packet.recipient == recovering_node));

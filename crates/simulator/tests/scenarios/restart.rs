@@ -168,7 +168,8 @@ fn a_rolling_restart_of_thirty_percent_at_a_time_causes_no_timeout() -> Outcome 
         let mut nodes = list_nodes(&simulation);
         for _ in 0..3 {
             let leader = simulation.find_leader();
-            let group: Vec<_> = nodes.extract_if(.., |it| Some(*it) != leader).take(6).collect();
+            let group: Vec<_> =
+                nodes.extract_if(.., |node| Some(*node) != leader).take(6).collect();
             simulation.inject_fault(&group, Fault::Kill, SECOND)?;
             simulation.run_for(SECOND + SECOND / 10)?;
             simulation.run_until(TIMEOUT, are_all_nodes_current)?;

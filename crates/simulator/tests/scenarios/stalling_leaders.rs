@@ -183,8 +183,9 @@ fn a_leader_cannot_take_the_next_term_as_the_standby_of_an_uninformed_successor(
     let handover = leader.create_handover();
     let successor = leader.simulation.find_node(handover.next_leader).unwrap();
     let claim = leader.create_child(&handover, handover.round.next(), Default::default()).header;
-    let mut messages =
-        [handover, claim.clone()].map(|it| create_message(it, Default::default())).to_vec();
+    let mut messages = [handover, claim.clone()]
+        .map(|proposal| create_message(proposal, Default::default()))
+        .to_vec();
     if let Message::Proposal { proposal, .. } = &mut messages[0] {
         proposal.routing.standbys = vec![claim.proposer];
     }

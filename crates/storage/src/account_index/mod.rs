@@ -110,7 +110,7 @@ impl AccountIndex {
     /// Returns up to `limit` entries of `account` among `positions`, oldest first.
     ///
     /// The page ends early before a gap, at [`MAX_ENTRY_PAGE_BYTES`] or after a long scan.
-    /// It fails instead if it would then be
+    /// The read fails instead if it would then be
     /// empty, so an empty page covers all of `positions`.
     pub fn read_page(
         &self,

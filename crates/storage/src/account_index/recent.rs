@@ -25,7 +25,7 @@ struct Queue {
     record_count: usize,
 }
 
-/// It collects nothing until [`RecentRecords::enable_collection`].
+/// The queue collects nothing until [`RecentRecords::enable_collection`].
 #[derive(Default)]
 pub(crate) struct RecentRecords(Mutex<Option<Queue>>);
 

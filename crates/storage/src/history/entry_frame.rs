@@ -130,7 +130,7 @@ impl EntryEncoding {
 pub struct EntryFrame<'a> {
     position: u64,
     pub id_key: u32,
-    /// It is not empty.
+    /// `entry` is not empty.
     entry: &'a [u8],
 }
 

@@ -1,6 +1,6 @@
 //! The consensus journal: blocks, safety records and commits, in the order of their appending.
 //!
-//! It is a sequence of segments. Each begins with a copy of the newest safety record, checkpoint
+//! The journal is a sequence of segments. Each begins with a copy of the newest safety record, checkpoint
 //! and resume floor, the highest commit and the uncommitted blocks, so a segment depends on no other
 //! and pruning loses none of those. Memory holds the uncommitted blocks and about 50 bytes for each
 //! unpruned height.

@@ -1,6 +1,6 @@
 //! The body of a record's frame.
 //!
-//! It is the record's canonical encoding, except for a block whose payload traveled compressed:
+//! A body is the record's canonical encoding, except for a block whose payload traveled compressed:
 //! `COMPRESSED_BLOCK_TAG ‖ header ‖ zstd frames`. The journal compresses nothing itself.
 
 use borsh::BorshDeserialize;

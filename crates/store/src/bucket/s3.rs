@@ -1,6 +1,6 @@
 //! The client of an S3-compatible server.
 //!
-//! It always has static credentials and follows no redirect. So it contacts only its endpoint, and
+//! The client always has static credentials and follows no redirect. So it contacts only its endpoint, and
 //! never the instance metadata service that the library would fall back to.
 
 use std::time::Duration;

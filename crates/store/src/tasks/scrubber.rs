@@ -1,6 +1,6 @@
 //! Finding and repairing damage in one store.
 //!
-//! It repairs what a read has found, and what another node has asked for. It also samples the log, from
+//! The scrubber repairs what a read has found, and what another node has asked for. It also samples the log, from
 //! a random position so that many nodes share the work.
 
 use std::time::{Duration, Instant};

@@ -22,7 +22,7 @@ use crate::threads::map_concurrently;
 const HOUR_MS: u64 = 3_600_000;
 const DAY_MS: u64 = 24 * HOUR_MS;
 const CLAIM_RETRY_DELAY: Duration = Duration::from_secs(60);
-/// It is below the shortest `checkpoint_interval_ms`.
+/// The interval is below the shortest `checkpoint_interval_ms`.
 const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A publication holds a state in memory, so it is abandoned after an outage of this length.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(600);

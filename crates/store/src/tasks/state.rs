@@ -18,7 +18,7 @@ const EPOCHS_PER_STEP: u64 = 64;
 /// The content of an object in `epochs/`. The handoff's signature authenticates it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct EpochRecord {
-    /// It is `None` for epoch 0.
+    /// `handoff` is `None` for epoch 0.
     pub handoff: Option<SignedHandoff>,
     pub validator_set_hash: Hash,
     pub transcript_hash: Hash,
@@ -44,7 +44,7 @@ pub struct StatePublisher<'a> {
     /// The epochs up to this one are published, and this was its record.
     last_epoch: Option<(Epoch, EpochRecord)>,
     snapshots: SnapshotPublisher<'a>,
-    /// It is used modulo the number of published epochs.
+    /// The cursor is used modulo the number of published epochs.
     scrub_cursor: u64,
     next_scrub_at: Instant,
 }

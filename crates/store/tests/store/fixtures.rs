@@ -17,7 +17,7 @@ use tempfile::TempDir;
 pub const CHAIN_ID: ChainId = ChainId([1; 32]);
 pub const GENESIS_HASH: Hash = Hash([2; 32]);
 pub const MAX_EXPIRY_MS: u64 = 50_000;
-/// It sends every entry but those of [`RARE_ACCOUNT`].
+/// This account sends every entry but those of [`RARE_ACCOUNT`].
 pub const ACTIVE_ACCOUNT: AccountId = PublicKey([3; 32]);
 pub const RARE_ACCOUNT: AccountId = PublicKey([4; 32]);
 pub const RARE_POSITIONS: [u64; 5] = [7, 65_535, 196_608, 196_609, 262_150];

@@ -71,7 +71,7 @@ pub struct Restore {
 }
 
 pub enum Progress {
-    /// It is due again at this time at the latest.
+    /// The task is due again at this time at the latest.
     Running(Duration),
     /// No other restore should begin below this position.
     Ended(u64),

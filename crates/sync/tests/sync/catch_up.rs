@@ -59,9 +59,9 @@ fn one_honest_peer_suffices_among_silent_or_lying_ones() {
         cluster.publish_blocks();
         let substitutes = [None, Some(Response::Unavailable), Some(Response::Handoffs(Vec::new()))];
         cluster.fault = match substitutes.get(seed as usize / 2).cloned() {
-            Some(lie) => {
-                Box::new(move |server, it| if server == 3 { Some(it) } else { lie.clone() })
-            }
+            Some(lie) => Box::new(
+                move |server, response| if server == 3 { Some(response) } else { lie.clone() },
+            ),
             None => build_mutation_fault(3, seed),
         };
         cluster.run_until(15_000, Cluster::is_client_current);

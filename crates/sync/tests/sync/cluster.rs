@@ -74,7 +74,10 @@ impl Node {
         journal.flush().unwrap();
         history.append(&executed.entries, &executed.ids, &executed.leaf_hashes).unwrap();
         self.store_blobs();
-        executed.checkpoint.iter().for_each(|it| self.synchronizer.update_snapshot(it.clone()));
+        executed
+            .checkpoint
+            .iter()
+            .for_each(|state| self.synchronizer.update_snapshot(state.clone()));
         executed
     }
 
@@ -175,7 +178,7 @@ impl Cluster {
         let start = self.nodes[0].ledger.get_head().height.0 as usize;
         let history = &self.chain.history[start..];
         let newest = history.iter().rev().find_map(|(_, executed)| executed.checkpoint.as_ref());
-        let signed = newest.map(|it| self.chain.sign_checkpoint(it.compute_checkpoint()));
+        let signed = newest.map(|state| self.chain.sign_checkpoint(state.compute_checkpoint()));
         for node in &mut self.nodes[..CLIENT] {
             history.iter().for_each(|(block, _)| drop(node.apply_block(block)));
             signed.iter().for_each(|signed| node.synchronizer.update_checkpoint(signed.clone()));
@@ -290,7 +293,8 @@ impl Cluster {
                     report.verified_end = report.verified_end.min(self.max_verified_end);
                     bytes = Message::ArchiveReport(report).to_bytes();
                 }
-                let recipient = self.identities.iter().position(|it| *it == identity).unwrap();
+                let recipient =
+                    self.identities.iter().position(|known| *known == identity).unwrap();
                 if recipient == CLIENT && self.client_bytes_per_s.is_some() {
                     self.link_queues[sender].push_back((bytes.len(), bytes));
                     continue;

@@ -93,7 +93,7 @@ fn a_node_with_a_large_state_fetches_the_blocks_of_three_short_epochs() {
     assert_eq!(cluster.installed_count, 0);
 }
 
-/// It has the table of one state. If `is_forged`, each chunk is that of the next index.
+/// The store has the table of one state. If `is_forged`, each chunk is that of the next index.
 #[derive(Debug)]
 struct SnapshotStore {
     state: Snapshot,

@@ -16,7 +16,9 @@ fn count_answers(cluster: &mut Cluster, message: Message, get_peer: impl Fn(u8) 
         synchronizer.handle_message(&get_peer(index as u8), &bytes, now, transport).unwrap();
     }
     let answers = transport.sent.drain(..).map(|(_, bytes)| Message::from_bytes(&bytes).unwrap());
-    answers.filter(|it| !matches!(it, Message::Response { response: Response::Busy, .. })).count()
+    answers
+        .filter(|message| !matches!(message, Message::Response { response: Response::Busy, .. }))
+        .count()
 }
 
 #[test]

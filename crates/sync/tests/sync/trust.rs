@@ -110,7 +110,8 @@ fn a_node_without_its_snapshot_trusts_its_journaled_statement_for_one_period() {
 fn trust_that_expires_during_the_download_installs_nothing() {
     let mut cluster = Cluster::new(1, 100);
     cluster.run_epochs(2);
-    cluster.run_until(200, |it| it.get_client_status().stage == SyncStage::FetchingSnapshot);
+    cluster
+        .run_until(200, |cluster| cluster.get_client_status().stage == SyncStage::FetchingSnapshot);
     cluster.clock_offset_ms = build_parameters().trusting_period_ms;
     cluster.run_for(1000);
     assert_eq!(

@@ -125,7 +125,7 @@ impl HandoffHistory {
     }
 
     /// Returns the lowest `log_size` of the generations after the common ancestor of both histories.
-    /// It is unknown if one of them has no handoff here, as after two recoveries in one epoch.
+    /// The size is unknown if one of them has no handoff here, as after two recoveries in one epoch.
     fn find_branch_log_size(&self, other: &Self) -> Option<u64> {
         let compute_id = |generation: Option<&Generation>| {
             generation.map_or(Hash::default(), Generation::compute_id)

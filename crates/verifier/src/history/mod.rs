@@ -28,7 +28,7 @@ struct HandoffRecord {
     /// See [`HandoffHistory::mark_anchor`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     min_conflict_timestamp_ms: Option<u64>,
-    /// It is absent in generation 0, and until a provider has served it.
+    /// `generation_preimage` is absent in generation 0, and until a provider has served it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     generation_preimage: Option<GenerationPreimage>,
 }

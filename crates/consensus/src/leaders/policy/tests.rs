@@ -13,16 +13,16 @@ use Event::{Commit, Disconnection, OverdueItem, OwnStall, Pong, Proposal, Tail, 
 
 #[derive(Clone, Copy, Debug)]
 enum Event {
-    /// It holds the announced `max_gap_ms`.
+    /// The variant holds the announced `max_gap_ms`.
     Proposal(u16),
-    /// It decides all proposals.
+    /// A commit decides all proposals.
     Commit,
     /// The leader's last block of the previous epoch.
     Tail,
     Timeouts(u64),
     OverdueItem,
     OwnStall,
-    /// It holds the queue delay in milliseconds.
+    /// The variant holds the queue delay in milliseconds.
     Pong(u64),
     Disconnection,
 }

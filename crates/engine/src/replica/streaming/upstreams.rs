@@ -1,6 +1,6 @@
 //! The validators from which a node outside the validator sets gets its commits.
 //!
-//! It has a primary and a backup, and executes the copy that arrives first. So one of them can stop
+//! A follower has a primary and a backup, and executes the copy that arrives first. So one of them can stop
 //! without delaying its clients. It does without the backup while a second copy could fill its link.
 
 use std::time::Duration;
@@ -13,7 +13,7 @@ use crate::{Host, Message};
 
 /// A node subscribes to the nearest of this many sampled peers.
 const SAMPLE_COUNT: usize = 48;
-/// It looks for a much nearer upstream after this long, at first.
+/// A follower looks for a much nearer upstream after this long, at first.
 const IMPROVEMENT_DELAY: Duration = Duration::from_secs(1);
 const MIN_IMPROVEMENT: Duration = Duration::from_millis(15);
 /// For this long, a node accepts the pages of a failed upstream, and has no backup if its own link

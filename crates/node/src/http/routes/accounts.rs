@@ -91,13 +91,13 @@ impl Api {
         let search = async {
             loop {
                 let state = newest_state.borrow_and_update().clone();
-                states.extend(state.filter(|it| it.get_view().get_epoch() >= epoch));
+                states.extend(state.filter(|state| state.get_view().get_epoch() >= epoch));
                 states.retain(&is_sufficient);
                 checkpoints.extend(newest_checkpoint.borrow_and_update().clone());
                 for state in states.iter().rev() {
                     let height = state.get_head().height;
                     if let Some(signed) =
-                        checkpoints.iter().find(|it| it.checkpoint.height == height)
+                        checkpoints.iter().find(|signed| signed.checkpoint.height == height)
                     {
                         return (state.clone(), signed.clone());
                     }
@@ -222,8 +222,10 @@ pub async fn get_balance_proof(
 ) -> Result<Response> {
     let signed_state = match query.min_position {
         Some(position) if api.node.get_snapshot().has_account(&account) => {
-            api.wait_for_signed_state(|it| it.get_log_size() > position && it.has_account(&account))
-                .await
+            api.wait_for_signed_state(|state| {
+                state.get_log_size() > position && state.has_account(&account)
+            })
+            .await
         }
         min_position => {
             let present = api.read_present_state().await?;

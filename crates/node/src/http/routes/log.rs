@@ -36,7 +36,9 @@ impl Api {
         // Just after a switch, the newest checkpoint is under a key that clients may have retired.
         let epoch = self.node.get_replica_status().view.get_epoch();
         wait_until(latest, CHECKPOINT_TIMEOUT, |signed| {
-            signed.as_ref().is_some_and(|it| has_entries(it) && it.checkpoint.epoch >= epoch)
+            signed
+                .as_ref()
+                .is_some_and(|signed| has_entries(signed) && signed.checkpoint.epoch >= epoch)
         })
         .await;
         latest.borrow().clone().filter(has_entries).ok_or_else(|| {
@@ -251,10 +253,10 @@ pub async fn get_account(
 ) -> Result<Json<AccountInfo>> {
     let state = api.read_present_state().await?;
     let handoff_ledger::Account { balance, bonded_stake, unbondings } = state.get_account(&account);
-    let unbondings = unbondings.into_iter().map(|it| Unbonding {
-        amount: it.amount,
-        effective_epoch: it.effective_epoch,
-        release_at_ms: it.release_at_ms,
+    let unbondings = unbondings.into_iter().map(|unbonding| Unbonding {
+        amount: unbonding.amount,
+        effective_epoch: unbonding.effective_epoch,
+        release_at_ms: unbonding.release_at_ms,
     });
     Ok(Json(AccountInfo {
         account,

@@ -72,7 +72,7 @@ impl Writer<'_> {
 
     /// Loads the segment at `start`, which is above the start of every loaded one.
     ///
-    /// It overlaps the previous one if positions were stored again, because one of the two files was
+    /// The segment overlaps the previous one if positions were stored again, because one of the two files was
     /// unreadable or a crash undid its removal.
     fn load_next_segment(&mut self, start: u64) -> Result<(), StorageError> {
         let previous =
