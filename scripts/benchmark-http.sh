@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs a scenario of scenarios/http/ with CORES_PER_NODE cores (default 3) for each of its four nodes,
 # from core FIRST_CORE (default 0), and the harness on the next HARNESS_CORES (default 12).
-# It prints one line of JSON. The seed is new in each run. REPORT names a file for the whole report.
+# The script prints one line of JSON. The seed is new in each run. REPORT names a file for the whole report.
 #
 # Usage: benchmark-http.sh SCENARIO [NODE_PROGRAM [BENCH_PROGRAM]]
 set -euo pipefail

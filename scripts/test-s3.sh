@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Tests nodes against MinIO servers on loopback. Arguments go to `cargo nextest run`.
-# It uses `minio` from PATH, or else installs conda-forge's under target/ with micromamba.
+# The script uses `minio` from PATH, or else installs conda-forge's under target/ with micromamba.
 # With --install, it only installs the server.
 set -euo pipefail
 cd "$(dirname "$0")/.."

@@ -68,7 +68,7 @@ class Audit:
         self.client, self.run, self.workload, self.timeout_s = client, run, workload, timeout_s
         self.nodes, self.random = workload.nodes, workload.random
 
-    async def read_until_answered(self, route: str, argument: Any, node: Endpoint | None = None) -> Any:
+    async def read_until_served(self, route: str, argument: Any, node: Endpoint | None = None) -> Any:
         """Retries on `node` while it is listed, or on random nodes, until the response is not retryable."""
 
         async def read_once() -> Any:
@@ -82,7 +82,7 @@ class Audit:
     async def audit_nodes(self) -> None:
         workload, random = self.workload, self.random
         await wait_for_recovery(self.client, self.nodes, self.timeout_s, needs_history=True)
-        await run_concurrently(self.read_until_answered("submit", t) for t in workload.unresolved.values())
+        await run_concurrently(self.read_until_served("submit", t) for t in workload.unresolved.values())
         reads: list[tuple[str, Any, Endpoint | None]] = []
         for node in self.nodes:
             reads += [("entry", 0, node), ("epoch", 0, node), ("handoffs", 1, node)]
@@ -96,9 +96,9 @@ class Audit:
         accounts = self.sample_items(workload.genesis_accounts, MAX_AUDITED_ACCOUNTS)
         reads += [("account", account, None) for account in accounts + owners + workload.own_accounts]
         random.shuffle(reads)
-        await run_concurrently(self.read_until_answered(*read) for read in reads)
-        # Its checkpoint authenticates every entry that was acknowledged.
-        await self.read_until_answered("receipt", self.client.log_size - 1)
+        await run_concurrently(self.read_until_served(*read) for read in reads)
+        # The last receipt's checkpoint authenticates every entry that was acknowledged.
+        await self.read_until_served("receipt", self.client.log_size - 1)
 
     def sample_items(self, items: list[Any], max_count: int) -> list[Any]:
         return self.random.sample(items, min(len(items), max_count))

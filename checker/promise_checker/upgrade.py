@@ -164,7 +164,7 @@ class Upgrade:
         ]
         await asyncio.gather(*(self.run_command(*command) for command in commands))
         if self.old_verifier:
-            # It verifies every handoff since genesis and the receipt, in TypeScript and in the contract.
+            # The tool verifies every handoff since genesis and the receipt, in TypeScript and in the contract.
             api_options = [f"--api={node.api_url}" for node in self.devnet.nodes]
             report = await self.run_command(
                 "node", str(self.old_verifier), self.genesis_option, f"--position={entry['position']}", *api_options

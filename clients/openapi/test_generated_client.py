@@ -42,7 +42,7 @@ class Devnet:
     models: Any
 
     def call_operation(self, operation_id: str, **arguments: Any) -> Any:
-        """Retries while the error is retryable. Asserts that the model keeps the whole answer."""
+        """Retries while the error is retryable. Asserts that the model keeps the whole response."""
         operation = importlib.import_module(f"generated.api.default.{operation_id}")
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while True:

@@ -15,7 +15,7 @@ export const VECTOR_GENESIS = fileURLToPath(
   import.meta.resolve("@handoff/client/vectors/genesis.json"),
 );
 
-/** Returns the `result` or `error`, and any `httpStatus`, that replace the answer to a JSON-RPC call. */
+/** Returns the `result` or `error`, and any `httpStatus`, that replace the response to a JSON-RPC call. */
 export type RpcOverride = (method: string, params: unknown[]) => object | undefined;
 
 export const repeatOption = (name: string, values: string[]) =>

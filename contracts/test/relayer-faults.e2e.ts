@@ -536,7 +536,7 @@ for (const fields of [
   { error: { code: -32005, message: "rate limit exceeded" } },
 ]) {
   test(
-    `updates and reports pass a provider that answers bursts with "${fields.error.message}"`,
+    `updates and reports pass a provider that responds to bursts with "${fields.error.message}"`,
     OPTIONS,
     async (context) => {
       const { evm, first, startRelayer, getLatestEpoch, isHalted } = await startForkBridge(context);

@@ -27,7 +27,7 @@ import { DeployedContract } from "./evm.js";
 
 const USAGE =
   "usage: npm run verify -- --api URL... (--genesis FILE | --state FILE) --position N [--json]";
-/** It exceeds the longest `checkpoint_interval_ms`, since a new entry needs the next checkpoint. */
+/** The timeout exceeds the longest `checkpoint_interval_ms`, since a new entry needs the next checkpoint. */
 const RETRY_TIMEOUT_MS = 65_000;
 /** As for `handoff verify`. */
 const EXIT_RECORDED_CONFLICT = 7;

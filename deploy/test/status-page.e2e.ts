@@ -17,7 +17,7 @@ import { TEST_OPTIONS, runCommand, startDevnet, waitUntil } from "#devnet";
 const DESKTOP = { width: 1280, height: 900 };
 const PHONE = { width: 390, height: 844 };
 
-/** Forwards to `targetUrl`, but answers `failingPaths` as a proxy without a backend does. */
+/** Forwards to `targetUrl`, but responds to `failingPaths` as a proxy without a backend does. */
 interface Gateway {
   targetUrl: string;
   failingPaths?: RegExp;
@@ -39,13 +39,13 @@ async function openPage(context: TestContext, gateway: Gateway): Promise<Page> {
       response.writeHead(502).end("<html>Bad Gateway</html>");
       return;
     }
-    const forwarded = request(gateway.targetUrl + path, (answer) => {
+    const forwarded = request(gateway.targetUrl + path, (upstream) => {
       const { editResponse } = gateway;
-      if (!editResponse || answer.statusCode !== 200 || !path.startsWith("/v1/")) {
-        answer.pipe(response.writeHead(answer.statusCode ?? 502, answer.headers));
+      if (!editResponse || upstream.statusCode !== 200 || !path.startsWith("/v1/")) {
+        upstream.pipe(response.writeHead(upstream.statusCode ?? 502, upstream.headers));
         return;
       }
-      (json(answer) as Promise<Record<string, unknown>>).then(
+      (json(upstream) as Promise<Record<string, unknown>>).then(
         (body) => {
           editResponse(path, body);
           response.writeHead(body.code ? 503 : 200).end(JSON.stringify(body));
@@ -138,13 +138,13 @@ test("the page shows keys, validators, past epochs and changes", TEST_OPTIONS, a
   const epoch = Number(await runCommand(devnet, `${change} --field effective_epoch`));
   await runCommand(devnet, `wait --epoch ${epoch + 7}`);
   await waitForText(page, "#readiness", "Ready");
-  await waitForText(page, "#epoch", "Present", ...devnet.nodes.map((it) => it.peer_address));
+  await waitForText(page, "#epoch", "Present", ...devnet.nodes.map((node) => node.peer_address));
   await checkLayouts(page, "ready");
 
   await page.type("#epoch-number", `${epoch}\n`);
   const response = await fetch(`${targetUrl}/v1/epochs/${epoch}`);
   const { group_key: groupKey } = (await response.json()) as { group_key: string };
-  await waitForText(page, "#epoch", groupKey, ...devnet.nodes.map((it) => it.account));
+  await waitForText(page, "#epoch", groupKey, ...devnet.nodes.map((member) => member.account));
   await waitForText(page, "#changes", account, `→ ${(Math.floor(stake) + 7).toLocaleString("en")}`);
 
   await waitForText(page, "#changes", `to epoch ${epoch}.`, "Show the latest changes");
@@ -215,7 +215,7 @@ test("the page names the validators that stop the chain", TEST_OPTIONS, async (c
     await waitForText(
       page,
       "#missing",
-      ...pausedNodes.flatMap((it) => [it.account, it.peer_address]),
+      ...pausedNodes.flatMap((node) => [node.account, node.peer_address]),
     );
     await waitForText(page, "#epoch", "Group key", "Unreachable");
     await waitForText(page, "#changes", "Cannot read the upcoming changes");
@@ -259,7 +259,7 @@ test("the page names the validators that delay a handoff", TEST_OPTIONS, async (
     page,
     "#missing",
     "the handoff waits for",
-    ...rotatedNodes.map((it) => it.account),
+    ...rotatedNodes.map((member) => member.account),
   );
   await waitForText(page, "#timeline", "handoff late");
   assert.equal(await page.$("#readiness .success, #gate .success, #gate .key_committed"), null);

@@ -1,4 +1,4 @@
-//! A stranger's connection to a network in this process: an edited hello, and then any plaintext.
+//! An unlisted peer's connection to a network in this process: an edited hello, and then any plaintext.
 
 use std::io;
 use std::sync::LazyLock;
@@ -21,7 +21,7 @@ const CHAIN_ID: ChainId = ChainId([1; 32]);
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(5);
 
 static CONNECTION_COUNT: AtomicU16 = AtomicU16::new(0);
-static STRANGER: LazyLock<Keyring> = LazyLock::new(|| Keyring::from_seeds(&[[2; 32]]));
+static UNLISTED_PEER: LazyLock<Keyring> = LazyLock::new(|| Keyring::from_seeds(&[[2; 32]]));
 static CONNECTOR: LazyLock<TlsConnector> =
     LazyLock::new(|| crate::tls::create_endpoints().unwrap().0);
 static NETWORK: LazyLock<Network> = LazyLock::new(|| {
@@ -45,8 +45,8 @@ async fn connect_stream() -> io::Result<TlsStream<TcpStream>> {
 
 fn encode_hello(stream: &TlsStream<TcpStream>) -> Vec<u8> {
     let secret = crate::tls::export_channel_binding(stream);
-    let signature = STRANGER.0[0].sign_handshake(&encode(&(CHAIN_ID, secret.unwrap(), true)));
-    let proofs: Vec<_> = STRANGER.iter_identities().zip([signature]).collect();
+    let signature = UNLISTED_PEER.0[0].sign_handshake(&encode(&(CHAIN_ID, secret.unwrap(), true)));
+    let proofs: Vec<_> = UNLISTED_PEER.iter_identities().zip([signature]).collect();
     let body =
         encode(&(CHAIN_ID, None::<Hash>, 0_u128, 0_u64, None::<PublicKey>, proofs, 0_u64, false));
     let header = Program::new(VersionRange::SUPPORTED).encode_header();
@@ -75,11 +75,11 @@ pub fn run_connection(input: &[u8]) {
 
 pub fn list_connections() -> Vec<Vec<u8>> {
     let proofs: Vec<_> =
-        STRANGER.iter_identities().zip([STRANGER.0[0].sign_handshake(&[])]).collect();
+        UNLISTED_PEER.iter_identities().zip([UNLISTED_PEER.0[0].sign_handshake(&[])]).collect();
     let control_messages = [
         encode(&0_u8),
         encode(&3_u8),
-        encode(&(4_u8, Vec::from_iter(STRANGER.iter_identities()))),
+        encode(&(4_u8, Vec::from_iter(UNLISTED_PEER.iter_identities()))),
         encode(&(1_u8, proofs, 0_u64)),
         encode(&(2_u8, Activity::Waiting)),
     ];

@@ -63,7 +63,7 @@ fn check_request(request: Request) {
     let service = fixture.start_service();
     match request {
         Request::Consensus(request) => {
-            let responses = service.answer_consensus_requests(vec![request.clone()]).unwrap();
+            let responses = service.handle_consensus_requests(vec![request.clone()]).unwrap();
             if let (ConsensusRequest::Vote { request, .. }, [Response::Signature(_)]) =
                 (request, &responses[..])
             {
@@ -73,9 +73,9 @@ fn check_request(request: Request) {
         Request::Failover(_) => {}
         Request::Dkg(request) => {
             for key in [&fixture.genesis_key, next_key] {
-                service.answer_dkg_request(key.build_load_request()).unwrap();
+                service.handle_dkg_request(key.build_load_request()).unwrap();
             }
-            let response = service.answer_dkg_request(*request.clone()).unwrap();
+            let response = service.handle_dkg_request(*request.clone()).unwrap();
             if let (DkgRequest::Endorsement { statement, .. }, Response::PartialSignature(_)) =
                 (*request, response)
             {

@@ -40,7 +40,7 @@ export interface NodeCheckpoint extends CheckpointWithSigner {
 interface VerifiedCheckpoint<Signed = NodeCheckpoint | undefined> {
   summary: CheckpointSummary;
   signed: Signed;
-  /** Its key in the contract's `acceptedCheckpoints`. */
+  /** The checkpoint's key in the contract's `acceptedCheckpoints`. */
   checkpointNumber?: number;
 }
 
@@ -49,7 +49,7 @@ type Candidate = VerifiedCheckpoint<NodeCheckpoint>;
 interface Conflict {
   reference: VerifiedCheckpoint;
   candidate: Candidate;
-  /** It is empty if the checkpoints conflict without a consistency proof. */
+  /** `proof` is empty if the checkpoints conflict without a consistency proof. */
   proof: string[];
 }
 

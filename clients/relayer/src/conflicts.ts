@@ -55,7 +55,7 @@ export function listCheckpointReports(
  * A node's history can be replaced at any time, so no agreement is remembered.
  */
 export class HistoryMonitor {
-  /** It exists while some node lacks the contract's latest statement. */
+  /** The search exists while some node lacks the contract's latest statement. */
   #events: HandoffEvents | undefined;
   readonly #searchedNodes = new Set<NodeClient>();
 

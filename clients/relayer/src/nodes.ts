@@ -3,7 +3,7 @@
 import { NodeClient } from "@handoff/client";
 
 const MAX_STEP_DELAY_MS = 10_000;
-/** It bounds the age of a reused response. Each step advances a search by at least one request. */
+/** The limit bounds the age of a reused response. Each step advances a search by at least one request. */
 const MAX_RESUMED_STEPS = 32;
 
 export class TimeLimitedNode extends NodeClient {

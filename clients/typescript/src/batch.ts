@@ -43,7 +43,7 @@ class Slot {
       ...(this.#errors ??= new Map<NodeClient, ApiError>()).set(node, response).values(),
     ];
     const invalidCount = errors.filter(({ code }) => code === "invalid_transaction").length;
-    // A node of another chain answers `invalid_transaction` too, so that is final only from every node.
+    // A node of another chain responds with `invalid_transaction` too, so that is final only from every node.
     if (response.code === "expired" || invalidCount === nodeCount) {
       this.result ??= { status: "rejected", reason: response };
     } else if (

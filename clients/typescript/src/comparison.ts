@@ -5,7 +5,7 @@ import { ApiError } from "./errors.js";
 import { Verification, checkLog, fetchCheckpoint } from "./provider.js";
 import type { TrustedState } from "./verifier.js";
 
-/** Once a majority agrees, a node that has not answered for this long is abandoned. */
+/** Once a majority agrees, a node that has not responded for this long is abandoned. */
 const SILENCE_TIMEOUT_MS = 5000;
 
 export function isTimeout(error: unknown): boolean {
@@ -35,7 +35,7 @@ export class NodeComparison {
 
   /**
    * Verifies each of `nodes` from `state`, which `source` has supplied, so no handoff is verified twice.
-   * It waits for every node until `requiredCount` of them agree, and then abandons the silent ones.
+   * The call waits for every node until `requiredCount` of them agree, and then abandons the silent ones.
    */
   async compareNodes(
     source: NodeClient,

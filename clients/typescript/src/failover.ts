@@ -1,8 +1,8 @@
 /**
  * Runs an operation on whichever node works.
  *
- * It moves to the next node after a retryable error, and pauses after each round of nodes. It also
- * moves on from a silent node, whose attempt stays open. A node that answers is asked first the next
+ * The client moves to the next node after a retryable error, and pauses after each round of nodes. It also
+ * moves on from a silent node, whose attempt stays open. A node that responds is asked first the next
  * time, and a silent one last. A submission skips a node whose `SendWindow` is full, and waits while
  * all are.
  */

@@ -384,7 +384,7 @@ export class LightClient {
     const isFallbackTooOld = ({ source: { state } }: Candidate<T>) =>
       this.getTimeMs() - state.trusted_at_ms >
       Math.min(MAX_FALLBACK_AGE_MS, state.trusting_period_ms / 4);
-    // Without any valid update, the only answer is a `not_found`, which has no proof.
+    // Without any valid update, the only response is a `not_found`, which has no proof.
     const awaitsSilentNodes = () => listFallbacks().every(isFallbackTooOld);
     try {
       return await this.client.runWithFailover(runAttempt, isFinal, endsRetries, awaitsSilentNodes);
@@ -399,7 +399,7 @@ export class LightClient {
     }
   }
 
-  /** Returns the cause of a call without a valid proof. An answer of a lower generation is none. */
+  /** Returns the cause of a call without a valid proof. A response of a lower generation does not count. */
   #selectError(error: unknown, attempts: readonly Verification[], generation: number): unknown {
     const isCurrent = (attempt: Verification) => attempt.getGenerationNumber() === generation;
     const records = getRecords(this.#trusted);

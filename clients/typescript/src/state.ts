@@ -22,7 +22,7 @@ export interface StateProof extends TableProof {
 /** The value after exactly the entries below `log_size`. */
 export interface ProvenValue {
   key: string;
-  /** It is null if the key is proved to be absent. */
+  /** `value` is null if the key is proved to be absent. */
   value: Hex | null;
   log_size: number;
   timestamp_ms: number;

@@ -1,6 +1,6 @@
 /**
  * The retry budget, as in the Rust SDK: how many transactions may be in flight at a node that has
- * answered `overloaded`.
+ * responded with `overloaded`.
  *
  * The window is unlimited until the first refusal. Each refused transaction then shrinks it by one,
  * and four acknowledgements widen it by one. So it converges to what the node admits.

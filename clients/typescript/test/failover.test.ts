@@ -288,7 +288,7 @@ test("the light client asks every node once before it reports not_found", async 
   }
 });
 
-test("invalid_transaction is final only if every node answers it", async (context) => {
+test("invalid_transaction is final only if every node responds with it", async (context) => {
   const [refusingUrl, failingUrl, committingUrl] = await Promise.all([
     startServer(context, () => createError(400, "invalid_transaction")),
     startServer(context, () => "disconnect"),
@@ -402,7 +402,7 @@ test("a read succeeds if proxies hide the status route with an HTML page", async
   assert.deepEqual(await client.getJson("/v1/log/0"), commit);
 });
 
-/** Its first two nodes have a checkpoint of age `ageMs` and no receipt. Its third node is silent. */
+/** The client's first two nodes have a checkpoint of age `ageMs` and no receipt. Its third node is silent. */
 async function startClientWithSilentNode(
   context: TestContext,
   ageMs: number,
@@ -462,7 +462,7 @@ for (const reply of [[502, "bad gateway"], [302, ""], "disconnect"] satisfies Re
   });
 }
 
-test("a read fails if the only node that answers has another genesisHash", async (context) => {
+test("a read fails if the only node that responds has another genesisHash", async (context) => {
   const failingUrl = await startServer(context, () => "disconnect");
   const readFromNode = async (headers: Record<string, string>) => {
     const urls = [failingUrl, await startServer(context, () => [200, commit, headers])];
@@ -486,7 +486,7 @@ test("a saved state proves the replacement of a verified handoff", async (contex
   await assert.rejects(restarted.updateState(), { code: "conflicting_handoff" });
 });
 
-test("a submission's outcome is unknown if only another chain answers", async (context) => {
+test("a submission's outcome is unknown if only another chain responds", async (context) => {
   const expiry = { code: "expired", message: "expired", retryable: false };
   for (const [status, body] of [
     [400, expiry],
@@ -592,7 +592,7 @@ test("a light client uses only nodes that report genesisHash", async (context) =
   await updateState(otherUrl, url);
 });
 
-test("not_found from a node of another chain is no answer", async (context) => {
+test("not_found from a node of another chain is inconclusive", async (context) => {
   const startNode = (checkpoint: string, handoff: string) =>
     startServer(context, ({ pathname }) => {
       if (pathname === "/v1/checkpoint") return [200, getCheckpoint(checkpoint)];

@@ -46,7 +46,7 @@ const getHistory = (name: string) => getItem(vectors.histories, name);
 const [recovered, discarded] = [getHistory("recovered"), getHistory("discarded_in_epoch_3")];
 const initialState = lightClientVectors.initial_state;
 
-/** The server answers `not_found` in place of `undefined`, as for a position from `log_size` on. */
+/** The server responds with `not_found` in place of `undefined`, as for a position from `log_size` on. */
 function findResponse(history: History, { pathname, searchParams }: URL): unknown {
   const { handoffs, checkpoint, pageGeneration: generation } = history;
   if (pathname === "/v1/checkpoint") return checkpoint;

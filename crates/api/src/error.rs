@@ -30,7 +30,7 @@ pub enum ErrorCode {
     Overloaded,
     /// This node cannot confirm that it is current. A submitted transaction may still commit.
     Stale,
-    /// This node has yet to receive the log entries or the checkpoint that the answer needs.
+    /// This node has yet to receive the log entries or the checkpoint that the response needs.
     HistoryUnavailable,
     /// The transaction has not committed yet, and still may.
     CommitTimeout,
@@ -68,7 +68,7 @@ impl ErrorCode {
         }
     }
 
-    /// Whether this answer to a submission shows that the transaction can never take effect.
+    /// Whether this response to a submission shows that the transaction can never take effect.
     pub fn is_final_refusal(self) -> bool {
         matches!(self, Self::InvalidTransaction | Self::Expired)
     }

@@ -1,4 +1,4 @@
-//! The answer of an application other than the ledger to a query.
+//! The response of an application other than the ledger to a query.
 
 use handoff_types::{DecodeError, Hash, StateProof, TableProof};
 use serde::{Deserialize, Serialize};

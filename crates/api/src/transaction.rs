@@ -300,7 +300,7 @@ impl LogPage {
 pub struct AccountInfo {
     pub account: AccountId,
     pub balance: Amount,
-    /// Its stake in the pending set, which includes every accepted stake change.
+    /// The account's stake in the pending set, which includes every accepted stake change.
     pub bonded_stake: Stake,
     /// Oldest first.
     pub unbondings: Vec<Unbonding>,

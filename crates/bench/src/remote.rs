@@ -176,7 +176,7 @@ pub fn generate_network(arguments: GenerateArguments) -> Result<()> {
     let (node_count, validator_count) = (layout.count_nodes(), scenario.validators);
     ensure!(
         node_count >= validator_count,
-        "the hosts have room for {node_count} nodes, but validators is {validator_count}"
+        "the hosts have capacity for {node_count} nodes, but validators is {validator_count}"
     );
     let spec = scenario.build_network_spec()?;
     let addresses: Vec<_> =

@@ -1,6 +1,6 @@
 //! One append-only bucket of the replay window.
 //!
-//! Its hashes and its chunks are those of a [`crate::MerkleVector`] of `(id, position)` with pages
+//! A bucket's hashes and chunks are those of a [`crate::MerkleVector`] of `(id, position)` with pages
 //! of [`IDS_PER_PAGE`]. Each full subtree of height 2 is an immutable [`Segment`], which can leave
 //! the memory.
 

@@ -12,7 +12,7 @@ use crate::bucket::{Bucket, get_item_id};
 use crate::compact_index::CompactIndex;
 
 /// Clients choose similar lifetimes, so a bucket gets nearly all of its ids within about a second.
-/// Its index is compacted after this much chain time, and again whenever its length has doubled.
+/// A bucket's index is compacted after this much chain time, and again whenever its length has doubled.
 const COMPACTION_DELAY_MS: u64 = 2000;
 const MIN_COMPACTED_ID_COUNT: usize = 1024;
 

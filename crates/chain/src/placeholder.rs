@@ -6,7 +6,7 @@ use crate::{Application, BalanceTable, Chain, Snapshot};
 
 impl Chain {
     /// Returns the state of genesis, with an application that has no opening balances. Its epoch state
-    /// authenticates a snapshot. It must execute no block, and answer no query of the application.
+    /// authenticates a snapshot. It must execute no block, and serve no query of the application.
     pub fn create_placeholder<A: Application>(genesis: &Genesis) -> Result<Self, A::GenesisError> {
         let (mut edited, balances) = (genesis.clone(), BalanceTable::default());
         edited.spec.balances_hash = balances.hash_rows();

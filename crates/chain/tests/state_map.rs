@@ -17,7 +17,7 @@ fn restore_map(map: &StateMap) -> StateMap {
         .unwrap()
 }
 
-/// Each page must give the model's answer for each key, or no answer.
+/// Each page must give the model's result for each key, or no result.
 fn check_proofs(map: &StateMap, model: &BTreeMap<String, Vec<u8>>) {
     let keys = Vec::from_iter(
         (0..KEY_COUNT).map(|index| index.to_string()).chain(["".into(), "~".into()]),

@@ -82,7 +82,7 @@ impl Nodes {
         self.create_clients_for_chain(self.genesis_hash)
     }
 
-    /// Returns the first node, for questions about one node's own state, which no other can answer.
+    /// Returns the first node, for questions about one node's own state, which no other can provide.
     pub fn create_first_client(&self) -> Result<NodeClient, ClientError> {
         Ok(self.create_clients()?.swap_remove(0))
     }
@@ -124,7 +124,7 @@ impl Nodes {
     }
 }
 
-/// A call of one of the returned clients fails early if its node is silent and another answers.
+/// A call of one of the returned clients fails early if its node is silent and another responds.
 fn link_clients(clients: &[NodeClient]) -> Vec<NodeClient> {
     clients.iter().map(|client| client.with_alternatives(clients)).collect()
 }
@@ -133,7 +133,7 @@ fn link_clients(clients: &[NodeClient]) -> Vec<NodeClient> {
 pub struct NodeList(pub Vec<NodeClient>);
 
 impl NodeList {
-    /// Asks each node in turn until one answers, or shows that the item does not exist or that the
+    /// Asks each node in turn until one responds, or shows that the item does not exist or that the
     /// cursor's history is replaced. A silent node is asked again last, with the full timeout.
     pub async fn query<T>(
         &self,
@@ -157,7 +157,7 @@ impl NodeList {
         Err(select_error(errors))
     }
 
-    /// Warns about a node of another chain, since another node's answer would hide that mistake.
+    /// Warns about a node of another chain, since another node's response would hide that mistake.
     fn record_error(&self, error: ClientError, errors: &mut Vec<ClientError>) {
         if self.0.len() > 1 && matches!(error, ClientError::WrongChain { .. }) {
             print_progress(format_args!("warning: {error}"));
@@ -165,7 +165,7 @@ impl NodeList {
         errors.push(error);
     }
 
-    /// Like [`NodeList::query`], for an answer without a read barrier, which is current only on a ready
+    /// Like [`NodeList::query`], for a response without a read barrier, which is current only on a ready
     /// node. While the chain is stopped no node is ready, so the highest `get_rank` then decides.
     pub async fn query_ready_node<T, Rank: Ord>(
         &self,

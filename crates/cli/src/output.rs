@@ -1,5 +1,5 @@
 //! Results on standard output, as text or as one JSON value a line. Progress and errors go to
-//! standard error. Text output escapes control characters, since values may come from strangers.
+//! standard error. Text output escapes control characters, since values may come from untrusted senders.
 
 use std::io::{ErrorKind, Write};
 use std::path::Path;

@@ -24,7 +24,7 @@ use crate::output::{Output, print_progress};
 use crate::receipt_links::is_linkable;
 use crate::state_file::StateFile;
 
-/// The answer of `GET /v1/receipts/{position}`, optionally with handoffs.
+/// The response of `GET /v1/receipts/{position}`, optionally with handoffs.
 #[derive(Serialize)]
 pub struct ReceiptFile {
     #[serde(flatten)]

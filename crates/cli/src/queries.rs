@@ -1,4 +1,4 @@
-//! Questions about accounts and epochs. These commands trust the node that answers.
+//! Questions about accounts and epochs. These commands trust the node that responds.
 
 use std::time::{Duration, Instant};
 
@@ -51,7 +51,7 @@ fn is_hashing_state(status: &Status) -> bool {
         && status.sync.get("trusted_hash").is_some_and(Value::is_null)
 }
 
-/// The inner error is an invalid answer, after which no other node is asked.
+/// The inner error is an invalid response, after which no other node is asked.
 async fn fetch_trusted_hash(node: &NodeClient) -> Result<(Status, Result<Hash>), ClientError> {
     let (mut status, deadline) = (node.get_status().await?, Instant::now() + STATE_HASH_TIMEOUT);
     while is_hashing_state(&status) && Instant::now() < deadline {

@@ -1,4 +1,4 @@
-//! Ends a call early if its node is silent while another node answers.
+//! Ends a call early if its node is silent while another node responds.
 //!
 //! A short-lived program has no history of a node's heartbeats, and cannot tell their absence from a
 //! proxy that buffers them. So a slow call probes `/health/live` instead, which every release serves.
@@ -16,7 +16,7 @@ pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl NodeClient {
     /// Returns a client whose calls fail with [`crate::ClientError::Silent`] once the node has ignored
-    /// a probe for a second after one of `alternatives` answered its own. They may include this node.
+    /// a probe for a second after one of `alternatives` responded to its own. They may include this node.
     #[must_use]
     pub fn with_alternatives(&self, alternatives: &[Self]) -> Self {
         let others = alternatives.iter().filter(|other| !self.has_same_endpoint(other));

@@ -1,5 +1,5 @@
 //! Binds requests to one chain. A node of another chain would return a cursor of another log, or
-//! answer `expired` for a transaction that has committed.
+//! respond with `expired` for a transaction that has committed.
 //!
 //! The node behind a URL may be replaced at any time. So each request names the expected genesis
 //! hash, which a node of another chain refuses, and each response must carry the same hash.

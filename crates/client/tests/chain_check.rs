@@ -23,7 +23,7 @@ struct Backend {
     requested_hash: Option<Hash>,
 }
 
-/// The node answers `expired` to every request, as if a proxy removed the request's header.
+/// The node responds with `expired` to every request, as if a proxy removed the request's header.
 async fn start_node(genesis_hash: Option<Hash>) -> (String, Arc<Mutex<Backend>>) {
     let backend = Arc::new(Mutex::new(Backend { genesis_hash, requested_hash: None }));
     let send_refusal = async |backend: State<Arc<Mutex<Backend>>>, request_headers: HeaderMap| {

@@ -245,7 +245,7 @@ async fn a_non_final_refusal_by_every_node_leaves_the_outcome_unknown() {
 }
 
 #[tokio::test]
-async fn an_unavailable_archive_is_retried_after_the_other_nodes_answer_pruned() {
+async fn an_unavailable_archive_is_retried_after_the_other_nodes_respond_with_pruned() {
     let (nodes, client) =
         start_nodes([ErrorCode::Stale, ErrorCode::Pruned].map(Behavior::Refuse)).await;
     let restore_archive = async {
@@ -515,7 +515,7 @@ async fn the_replacement_of_a_silent_node_is_retried_with_a_backoff() {
 }
 
 #[tokio::test]
-async fn an_overloaded_node_is_retried_beside_a_node_that_never_answers() {
+async fn an_overloaded_node_is_retried_beside_a_node_that_never_responds() {
     let (nodes, client) =
         start_nodes([Behavior::Pause, Behavior::Refuse(ErrorCode::Overloaded)]).await;
     let end_overload = async {

@@ -6,10 +6,10 @@ use std::time::Duration;
 use handoff_types::ValidatorIndex;
 
 /// A validator is silent once this many pings, of which the first is `SILENCE_TIMEOUT` old, have had
-/// no answer that it can sign.
+/// no response that it can sign.
 const SILENT_PING_COUNT: u8 = 3;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A ping without such an answer is repeated after this time.
+/// A ping without such a response is repeated after this time.
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What this node has observed of one validator. Each time is that of the latest such event.
@@ -17,9 +17,9 @@ const PING_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct PeerRecord {
     /// The validator took part in consensus, by a message or by a signature in a sum.
     pub active_at: Option<Duration>,
-    /// The validator answered a ping, and was able to lead.
+    /// The validator responded to a ping, and was able to lead.
     pub answered_at: Option<Duration>,
-    /// The time of the first ping since it last answered that it can sign, and the number of those pings.
+    /// The time of the first ping since it last responded that it can sign, and the number of those pings.
     pub unanswered_pings: Option<(Duration, u8)>,
     /// This node replaced it as an aggregator.
     pub failed_at: Option<Duration>,

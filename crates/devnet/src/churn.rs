@@ -241,7 +241,7 @@ impl<P: NodePool> Churn<P> {
         clock.sleep_until(join_us).await;
         self.network.add_nodes([node.clone()])?;
         let address = node.peer_address.clone();
-        // A node whose join fails stays as an observer: an unanswered join may yet commit.
+        // A node whose join fails stays as an observer: an unresolved join may yet commit.
         self.submit_change(
             &node,
             Action::Join { stake, keys: Box::new(proven_keys), address },

@@ -26,7 +26,7 @@ pub struct Membership {
     stakes: BTreeMap<(Epoch, Position), Stake>,
     /// The effective epoch and the position of each join that displaced the node.
     displacements: Vec<(Epoch, Position)>,
-    /// From the selection of a joiner until its join is answered.
+    /// From the selection of a joiner until its join is resolved.
     pub is_joining: bool,
     /// From the selection of a leaver until it has retired.
     pub is_leaving: bool,

@@ -57,7 +57,7 @@ pub enum SubmissionKind {
     /// A transfer to the owner of a joiner.
     Funding,
     StakeChange,
-    /// A valid transfer that was answered `overloaded`, in a load that does not retry those.
+    /// A valid transfer that was refused with `overloaded`, in a load that does not retry those.
     Refused,
 }
 
@@ -113,7 +113,7 @@ impl Submission {
         Self { id, kind, scheduled_us, finished_us, acknowledgement, clock_error_ms: 0 }
     }
 
-    /// Returns times that are surely not after the creation and not before the answer.
+    /// Returns times that are surely not after the creation and not before the response.
     pub fn get_time_bounds_us(&self) -> (u64, u64) {
         let error_us = u64::from(self.clock_error_ms) * 1000;
         (self.scheduled_us.saturating_sub(error_us), self.finished_us + error_us)

@@ -130,7 +130,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn skipped_events_are_filled_in_and_lagging_answers_are_ignored() {
+    fn skipped_events_are_filled_in_and_lagging_responses_are_ignored() {
         let mut timeline = Timeline::default();
         assert!(timeline.record_event(Event::new(Epoch(0), Freeze), 10));
         assert!(!timeline.record_event(Event::new(Epoch(0), Freeze), 20));

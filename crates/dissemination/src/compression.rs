@@ -22,7 +22,7 @@ thread_local! {
 }
 
 pub fn compress_payload(payload: &[u8]) -> Vec<u8> {
-    zstd::bulk::compress(payload, LEVEL).expect("the output buffer has room for any input")
+    zstd::bulk::compress(payload, LEVEL).expect("the output buffer has capacity for any input")
 }
 
 /// Fails if `compressed` is malformed or holds more than [`MAX_PAYLOAD_BYTES`].

@@ -30,7 +30,7 @@ use crate::{Message, Progress};
 const HOLD_STEP_COUNT: u32 = 3;
 /// The first request for more dealings asks for this much stake beyond what is missing.
 const REQUEST_MARGIN_PERCENT: usize = 4;
-/// A request is postponed once for each such part of the required stake, so dealers that answer one
+/// A request is postponed once for each such part of the required stake, so dealers that respond to one
 /// by one cannot delay it for long.
 const POSTPONEMENT_PARTS: u128 = 8;
 

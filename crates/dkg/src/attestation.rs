@@ -129,7 +129,7 @@ impl Attester {
         context: &mut Context,
     ) {
         let hash = transcript.get_hash();
-        if !self.answer_candidate(session, aggregator, hash, context) {
+        if !self.respond_to_candidate(session, aggregator, hash, context) {
             let sender = session.key_session.dealers[aggregator].keys.identity_key;
             self.enqueue_candidate(session, aggregator, sender, (hash, transcript));
         }
@@ -192,7 +192,7 @@ impl Attester {
         context: &mut Context,
     ) {
         let is_pending = self.is_pending(session, aggregator, hash);
-        if !is_pending && !self.answer_candidate(session, aggregator, hash, context) {
+        if !is_pending && !self.respond_to_candidate(session, aggregator, hash, context) {
             let message = Message::CandidateRequest { session_id: session.get_id() };
             context.send(&session.key_session.dealers, [aggregator], message);
         }
@@ -200,7 +200,7 @@ impl Attester {
 
     /// Returns whether `hash` is a valid candidate. If so, it attests if this node is outgoing, and
     /// leaves `Ready` to [`Self::send_readiness`].
-    fn answer_candidate(
+    fn respond_to_candidate(
         &mut self,
         session: &Session,
         aggregator: ValidatorIndex,
@@ -228,12 +228,12 @@ impl Attester {
             let Some(signature) = candidate.attestation else { return true };
             let session_id = session.get_id();
             let message = Message::Attestation { session_id, transcript_hash: hash, signature };
-            send_answer(session, aggregator, is_new, message, context);
+            send_response(session, aggregator, is_new, message, context);
         }
         true
     }
 
-    /// Answers the aggregators that wait for `Ready`, if this node is incoming and has the state.
+    /// Responds to the aggregators that wait for `Ready`, if this node is incoming and has the state.
     pub fn send_readiness(&mut self, session: &Session, context: &mut Context) {
         let recipients = &session.key_session.recipients;
         let is_awaited = self.slots.values().any(|slot| slot.awaited_hash.is_some());
@@ -291,7 +291,7 @@ impl Attester {
             let (session_id, confirmation) =
                 (session.get_id(), signature.and(candidate.confirmation));
             let message = Message::Ready { session_id, transcript_hash, signature, confirmation };
-            send_answer(session, *aggregator, is_new, message, context);
+            send_response(session, *aggregator, is_new, message, context);
         }
     }
 
@@ -311,7 +311,7 @@ impl Attester {
         });
         let Some(((position, sender), (hash, transcript))) = next else { return false };
         let aggregator = session.collector_order[position];
-        if self.answer_candidate(session, aggregator, hash, context) {
+        if self.respond_to_candidate(session, aggregator, hash, context) {
             return true;
         }
         let epoch = session.key_session.epoch.0;
@@ -321,7 +321,7 @@ impl Attester {
                 self.first_received_at.get_or_insert(now);
                 self.earliest_position = Some(position);
                 self.add_verified(verified);
-                self.answer_candidate(session, aggregator, hash, context);
+                self.respond_to_candidate(session, aggregator, hash, context);
             }
             Err(cause) => {
                 debug!(epoch, aggregator, %cause, "rejected a candidate");
@@ -337,7 +337,7 @@ impl Attester {
 
 /// Sends `message` to `aggregator`. A new signature also goes to the first collectors, any of which
 /// can complete the candidate.
-fn send_answer(
+fn send_response(
     session: &Session,
     aggregator: ValidatorIndex,
     is_new_signature: bool,

@@ -65,7 +65,7 @@ impl CandidateSignatures {
     }
 
     /// Discards each `Ready` that is older than a step timeout and whose sender is unreachable. It
-    /// could start an epoch without a running quorum. The sender answers the next offer if it returns.
+    /// could start an epoch without a running quorum. The sender responds to the next offer if it returns.
     fn discard_stale_readiness(&mut self, incoming: &ValidatorSet, context: &Context) {
         self.discard_readiness(|member| !context.is_reachable(incoming, member), context);
     }
@@ -95,7 +95,7 @@ impl CandidateSignatures {
             if is_stale {
                 self.readiness.remove_signature(*member);
                 if let Some(confirmations) = &mut self.confirmations {
-                    confirmations.remove_answer(*member);
+                    confirmations.remove_response(*member);
                 }
             }
             !is_stale
@@ -182,7 +182,7 @@ impl Certifier {
                         signatures.prepared_members.insert(member, context.now);
                         signatures.readiness.add_signature(member, signature);
                         if let Some(confirmations) = &mut signatures.confirmations {
-                            confirmations.add_answer(member, confirmation);
+                            confirmations.add_response(member, confirmation);
                         }
                     }
                 }

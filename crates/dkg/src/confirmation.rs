@@ -1,6 +1,6 @@
 //! Collects the confirmations of a selected protocol version, which arrive with `Ready`.
 //!
-//! A collector with a quorum of `Ready` waits for further answers only while they can still give the
+//! A collector with a quorum of `Ready` waits for further responses only while they can still give the
 //! version 5/6 of the stake, and for at most a step timeout. The handoff then keeps the old version.
 
 use std::collections::BTreeSet;
@@ -38,20 +38,24 @@ impl Confirmations {
     }
 
     /// Records a signed `Ready`. One without `confirmation` revokes an earlier confirmation.
-    pub fn add_answer(&mut self, member: ValidatorIndex, confirmation: Option<ConsensusSignature>) {
-        self.remove_answer(member);
+    pub fn add_response(
+        &mut self,
+        member: ValidatorIndex,
+        confirmation: Option<ConsensusSignature>,
+    ) {
+        self.remove_response(member);
         match confirmation {
             Some(signature) => self.pool.add_signature(member, signature),
             None => drop(self.declining_members.insert(member)),
         }
     }
 
-    pub fn remove_answer(&mut self, member: ValidatorIndex) {
+    pub fn remove_response(&mut self, member: ValidatorIndex) {
         self.pool.remove_signature(member);
         self.declining_members.remove(&member);
     }
 
-    /// Lists the members that have not answered, by descending stake.
+    /// Lists the members that have not responded, by descending stake.
     pub fn list_awaited(&self) -> Vec<ValidatorIndex> {
         let mut members = self.incoming.order_by_stake();
         members.retain(|member| {

@@ -13,7 +13,7 @@ use tracing::warn;
 use crate::lag::LagEstimator;
 use crate::{DkgProfile, Envelope, Event, Message};
 
-/// An answer follows up to this many heavy steps of other nodes, such as a dealing and two sums.
+/// A response follows up to this many heavy steps of other nodes, such as a dealing and two sums.
 const LAGS_PER_TIMEOUT: u32 = 3;
 
 /// The state that the roles share and that outlives every epoch.
@@ -51,7 +51,7 @@ impl Context<'_> {
         LAGS_PER_TIMEOUT * self.get_lag()
     }
 
-    /// Returns the time without a further answer after which the first answers count as complete.
+    /// Returns the time without a further response after which the first responses count as complete.
     pub fn get_quiet_period(&self) -> Duration {
         (self.local.step_timeout + self.get_lag()) / 5
     }

@@ -2,7 +2,7 @@
 //!
 //! The *lag* is the time from a participant's deadline to its next call. It includes the
 //! cryptography of the previous call and the wait for a core. All validators do similar work at the
-//! same time, so a node that lags expects late answers. A fixed limit keeps every timer finite.
+//! same time, so a node that lags expects late responses. A fixed limit keeps every timer finite.
 
 use std::time::Duration;
 

@@ -41,7 +41,7 @@ pub enum Message {
         session_id: Hash,
         transcript_hash: Hash,
     },
-    /// Answers an offer of a candidate that the sender does not hold.
+    /// Responds to an offer of a candidate that the sender does not hold.
     CandidateRequest {
         session_id: Hash,
     },

@@ -18,7 +18,7 @@ use crate::schedule::Backoff;
 use crate::session::{Session, iter_identities};
 use crate::tree::RELAYS_PER_GROUP;
 
-/// From this transmission on, all validators get the candidate, even if few of the first answered.
+/// From this transmission on, all validators get the candidate, even if few of the first responded.
 const FIRST_BROADCAST_ATTEMPT: u32 = 3;
 
 pub(crate) struct Proposal {
@@ -34,7 +34,7 @@ pub(crate) struct Proposal {
     offered: BTreeSet<PublicKey>,
     /// The stake that had signed `Ready` at the last call.
     ready_stake: u128,
-    /// When the validators beyond the first verifiers get the candidate, unless another one answers.
+    /// When the validators beyond the first verifiers get the candidate, unless another one responds.
     broadcast_at: Option<Duration>,
     is_broadcast: bool,
     backoff: Backoff,
@@ -79,7 +79,7 @@ impl Proposal {
         let is_certified = certifier.has_command();
         let signatures = certifier.get_or_insert_signatures(session, self.hash, context);
         let KeySession { dealers, recipients, .. } = &session.key_session;
-        // Further verifiers compete with the first for CPU time. They are needed only if the answers
+        // Further verifiers compete with the first for CPU time. They are needed only if the responses
         // stop after enough of them to show that the silent validators are not merely slow.
         let ready_stake = signatures.readiness.get_stake();
         if ready_stake > std::mem::replace(&mut self.ready_stake, ready_stake)

@@ -24,7 +24,7 @@ pub(crate) const MIN_STEP_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
 const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(2);
 /// An older `Ready` enters no command until its sender repeats it, and is not repeated without a new
-/// signature. This exceeds several resend intervals, so that a quorum's answers fit despite losses.
+/// signature. This exceeds several resend intervals, so that a quorum's responses fit despite losses.
 pub(crate) const MAX_READY_AGE: Duration = Duration::from_secs(10);
 /// How many aggregators start at the freeze.
 const FIRST_AGGREGATOR_COUNT: u32 = 3;

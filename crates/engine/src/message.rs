@@ -47,7 +47,7 @@ pub enum Message {
     InclusionRequest(Segment),
     /// The sender has queued the [`Message::GatewayStream`] with this number for relaying.
     StreamReceipt(u32),
-    /// The number of the sender's generation. A receiver of a newer one answers with its proof.
+    /// The number of the sender's generation. A receiver of a newer one responds with its proof.
     Generation {
         number: u64,
         /// The hash of the statement that the sender's operator trusts.
@@ -144,7 +144,7 @@ impl Message {
         matches!(bytes.first(), Some(5..7))
     }
 
-    /// Whether `bytes` are a ping, a progress probe or an answer to one. No commit waits for those.
+    /// Whether `bytes` are a ping, a progress probe or a response to one. No commit waits for those.
     pub fn is_periodic_encoding(bytes: &[u8]) -> bool {
         bytes.len() <= MAX_PERIODIC_BYTES
             && matches!(

@@ -1,7 +1,7 @@
 //! Barriers: nonces whose commit shows that this node has every block that was committed anywhere
 //! before it sampled them.
 //!
-//! Concurrent requests share a barrier, and a later barrier answers all earlier requests.
+//! Concurrent requests share a barrier, and a later barrier completes all earlier requests.
 
 use std::collections::VecDeque;
 use std::time::Duration;

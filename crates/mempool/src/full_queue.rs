@@ -3,11 +3,11 @@
 use foldhash::HashMap;
 use handoff_types::AccountId;
 
-/// A node's queue when it had no room for a batch. With it, the node refuses further batches before
+/// A node's queue when it had no capacity for a batch. With it, the node refuses further batches before
 /// it verifies them.
 #[derive(Clone, Debug, Default)]
 pub struct FullQueue {
-    /// The queue has room while it holds at most this many transactions.
+    /// The queue has capacity while it holds at most this many transactions.
     pub max_pending_count: usize,
     /// A sender with at most this many transactions is light.
     pub max_light_count: usize,

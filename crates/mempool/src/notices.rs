@@ -18,7 +18,7 @@ pub(crate) const NOTICE_SEPARATOR: Barrier = Barrier([0xff; 16]);
 /// A notice and the separator are smaller than the transaction that they replace.
 pub(crate) const NOTICE_BYTES: usize = 2 * size_of::<Barrier>();
 
-/// The most barriers of streams in a block. They have no fee, so they must leave room for notices.
+/// The most barriers of streams in a block. They have no fee, so they must leave capacity for notices.
 pub(crate) const MAX_STREAM_BARRIERS: usize = MAX_BARRIERS_PER_BLOCK - MAX_BARRIERS_PER_BLOCK / 4;
 
 /// The first half of an account id. Two senders share one only after a search of 2^64 keys.

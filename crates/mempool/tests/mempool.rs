@@ -137,7 +137,7 @@ fn a_submission_past_the_limit_is_refused_unless_it_is_pending() {
 }
 
 #[test]
-fn a_batch_has_room_as_a_whole_and_a_light_one_passes_a_flood() {
+fn a_batch_is_admitted_as_a_whole_and_a_light_one_passes_a_flood() {
     let mut mempool = create_mempool(3200);
     let mut submit_batch = |transfers| {
         let full_queue = mempool.submit_batch(transfers, FUNDED);
@@ -148,7 +148,7 @@ fn a_batch_has_room_as_a_whole_and_a_light_one_passes_a_flood() {
         assert_eq!(submit_batch(sign_transfers(1, start..start + 950)), (0, None));
     }
     assert_eq!(submit_batch(sign_transfers(1, 2850..3001)), (151, Some(3000)));
-    // Pending transfers need no room, and are never refused.
+    // Pending transfers need no capacity, and are never refused.
     assert_eq!(submit_batch(sign_transfers(1, 2500..3001)), (151, Some(3000)));
     assert_eq!(submit_batch(sign_transfers(1, 2500..3000)), (0, None));
     let mixed = [sign_transfers(2, 0..9), sign_transfers(1, 3000..3001)].concat();
@@ -1189,7 +1189,7 @@ fn a_stake_change_is_sent_despite_a_predicted_rejection_and_an_evicted_predecess
 }
 
 #[test]
-fn predicted_rejections_leave_room_for_transfers_and_other_stake_changes() {
+fn predicted_rejections_leave_capacity_for_transfers_and_other_stake_changes() {
     let mut mempool = create_mempool(160);
     let burst = (1..=200).flat_map(|seed| sign_actions(seed, 0..1, &Action::Leave {}));
     mempool.submit_transactions(

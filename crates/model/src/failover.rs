@@ -24,7 +24,7 @@ pub enum Rule {
     NoMerge,
     /// A node offers its record before it has recovered.
     OfferBeforeRecovery,
-    /// The signer's record is restored while a replaced node runs and has not heard of its replacement.
+    /// The signer's record is restored while a replaced node runs and is unaware of its replacement.
     RestoreBesideReplacedNode,
 }
 

@@ -2,15 +2,15 @@
 //!
 //! The lost history has four epochs. Each epoch's key has signed a handoff, and a checkpoint above every
 //! journal that ends in that epoch. Validator 0 can verify any prefix of that history, and gets none of
-//! its blocks. The other validators learn of it only from the proofs that accompany answers.
+//! its blocks. The other validators learn of it only from the proofs that accompany responses.
 //!
-//! A challenge and its answers are one step. A peer in a later epoch answers with blocks instead. The
-//! `resume` model covers heights, snapshots and false answers.
+//! A challenge and its responses are one step. A peer in a later epoch responds with blocks instead. The
+//! `resume` model covers heights, snapshots and false responses.
 
 use stateright::{Model, Property};
 
 pub const EVIDENCE_PREVENTS_RESUME: &str =
-    "no validator resumes below a floor that it or an answering peer has verified";
+    "no validator resumes below a floor that it or a responding peer has verified";
 
 const VALIDATOR_COUNT: usize = 4;
 const QUORUM_SIZE: usize = 3;
@@ -72,7 +72,7 @@ pub enum Step {
     /// The validator executes the blocks of a peer in a later epoch.
     EnterNextEpoch,
     Restart,
-    /// The validators in `peer_mask` answer, and the validator resumes if the rules allow it.
+    /// The validators in `peer_mask` respond, and the validator resumes if the rules allow it.
     Challenge {
         peer_mask: u8,
     },
@@ -109,7 +109,7 @@ impl Validator {
 
 impl FloorProofModel {
     fn challenge_peers(&self, validator: &mut Validator, peers: impl Iterator<Item = Validator>) {
-        let (mut answer_count, mut peer_floor) = (1, 0);
+        let (mut response_count, mut peer_floor) = (1, 0);
         for peer in peers {
             let has_own_epoch = peer.epoch == validator.epoch;
             if has_own_epoch || self.rule != Rule::IgnoreFloorQuery {
@@ -119,10 +119,10 @@ impl FloorProofModel {
                     validator.add_evidence(proof);
                 }
             }
-            answer_count += usize::from(has_own_epoch && peer.epoch >= peer.floor);
+            response_count += usize::from(has_own_epoch && peer.epoch >= peer.floor);
             peer_floor = peer_floor.max(peer.expected_floor);
         }
-        if answer_count >= QUORUM_SIZE && validator.epoch >= validator.floor {
+        if response_count >= QUORUM_SIZE && validator.epoch >= validator.floor {
             validator.has_resumed = true;
             validator.expected_floor = validator.expected_floor.max(peer_floor);
         }

@@ -35,10 +35,10 @@ pub enum Rule {
     FalseConfirmation,
     /// A rollback restores the witness too.
     RestoredWitness,
-    /// A validator with neither a witness nor a confirmation resumes if `peer_count` others answer
-    /// that they have one, or that they have kept running. If `is_fenced`, such an answer counts only
+    /// A validator with neither a witness nor a confirmation resumes if `peer_count` others respond
+    /// that they have one, or that they have kept running. If `is_fenced`, such a response counts only
     /// after its sender has abandoned the term.
-    PeerAnswers {
+    PeerResponses {
         peer_count: usize,
         is_fenced: bool,
     },
@@ -96,7 +96,7 @@ pub enum Step {
         restores_backup: bool,
     },
     Confirm,
-    /// The honest validators in `peer_mask` answer. The Byzantine ones answer that they have a current
+    /// The honest validators in `peer_mask` respond. The Byzantine ones respond that they have a current
     /// record without a lock, which is what lets the most validators resume.
     Challenge {
         peer_mask: u8,
@@ -146,7 +146,7 @@ impl FreshnessModel {
         }
     }
 
-    /// Returns the validator at `index` after its resumption, if the answers allow one.
+    /// Returns the validator at `index` after its resumption, if the responses allow one.
     fn challenge_peers(
         &self,
         validators: &[Validator],
@@ -158,10 +158,10 @@ impl FreshnessModel {
         let Run::Recovering(freshness) = validator.run else { return None };
         let is_peer = |peer: &usize| *peer != index && peer_mask >> peer & 1 == 1;
         let peers = (0..validators.len()).filter(is_peer).map(|peer| &validators[peer]);
-        let mut answers = vec![RecordState::Present; byzantine_count];
-        answers.extend(peers.clone().map(Validator::get_record_state));
+        let mut responses = vec![RecordState::Present; byzantine_count];
+        responses.extend(peers.clone().map(Validator::get_record_state));
         let has_enough_peers = match self.rule {
-            Rule::PeerAnswers { peer_count, is_fenced } if freshness == Freshness::Unknown => {
+            Rule::PeerResponses { peer_count, is_fenced } if freshness == Freshness::Unknown => {
                 let counted_peers = peers.clone().filter(|peer| {
                     peer.get_record_state() == RecordState::Present
                         && (peer.record.has_abandoned_term || !is_fenced)
@@ -170,9 +170,9 @@ impl FreshnessModel {
             }
             _ => false,
         };
-        let own_answer = (RecordState::Present, true);
+        let own_response = (RecordState::Present, true);
         let may_resume = has_enough_peers
-            || poll_after_longest_wait(freshness, self.validator_count, own_answer, &answers);
+            || poll_after_longest_wait(freshness, self.validator_count, own_response, &responses);
         validator.record.has_lock |= peers.clone().any(|peer| peer.record.has_lock);
         validator.record.has_abandoned_term = true;
         (validator.run, validator.is_rolled_back) = (Run::Signing, false);
@@ -216,7 +216,7 @@ impl FreshnessModel {
         Some(validator)
     }
 
-    /// The Byzantine validators do not answer.
+    /// The Byzantine validators do not respond.
     fn can_current_quorum_resume(&self, validators: &[Validator]) -> bool {
         let is_current =
             |index: &usize| validators[*index].get_record_state() == RecordState::Present;

@@ -3,19 +3,19 @@
 use std::time::Duration;
 
 use handoff_resume::{
-    Answer, Freshness, Input, LocalView, Output, QUORUM_RESUME_DELAY, RecordState, ResumeMachine,
+    Freshness, Input, LocalView, Output, QUORUM_RESUME_DELAY, RecordState, Response, ResumeMachine,
     StakeTotals,
 };
 
 /// Returns whether a validator resumes once all of its time limits have passed. `has_reached_floor`
-/// and `own_state` describe the validator, and `peer_states` the answers of other members.
+/// and `own_state` describe the validator, and `peer_states` the responses of other members.
 pub(crate) fn poll_after_longest_wait(
     freshness: Freshness,
     member_count: usize,
     (own_state, has_reached_floor): (RecordState, bool),
     peer_states: &[RecordState],
 ) -> bool {
-    let build_answer = |index, record_state| Answer {
+    let build_response = |index, record_state| Response {
         index,
         stake: 1,
         previous_membership: Some((index, 1)),
@@ -23,13 +23,13 @@ pub(crate) fn poll_after_longest_wait(
     };
     let mut machine = ResumeMachine::new(freshness);
     for (state, index) in peer_states.iter().zip(1..) {
-        machine.apply_input(Input::Answer(build_answer(index, *state)), Duration::ZERO);
+        machine.apply_input(Input::Response(build_response(index, *state)), Duration::ZERO);
     }
     let total_stake = member_count as u128;
     let totals = StakeTotals { member_count, total_stake, quorum_stake: total_stake * 2 / 3 + 1 };
     let view = LocalView {
         stall_timeout: Duration::from_secs(1),
-        own_answer: Some(build_answer(0, own_state)),
+        own_response: Some(build_response(0, own_state)),
         validators: totals,
         previous_validators: totals,
         connected_peers: &[],

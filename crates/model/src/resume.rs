@@ -5,7 +5,7 @@
 //! consensus model covers what a validator signs after it has resumed. Every operator has confirmed
 //! the record, truly or not, and the product's `ResumeMachine` makes each decision.
 //!
-//! A challenge and its answers are one step, and any quorum's answers suffice, as after the longest
+//! A challenge and its responses are one step, and any quorum's responses suffice, as after the longest
 //! wait. The only timing assumption is that a running observer proves its checkpoint to each validator
 //! that it can reach within that validator's waits.
 
@@ -35,9 +35,9 @@ pub enum Rule {
     VolatileProof,
     /// Any snapshot satisfies the floor.
     SnapshotReachesFloor,
-    /// No answer reports a journal that ends below the boundary.
-    IgnoreBoundaryAnswers,
-    /// Such answers from 1/3 of the stake prevent a resumption, although another member has the block.
+    /// No response reports a journal that ends below the boundary.
+    IgnoreBoundaryResponses,
+    /// Such responses from 1/3 of the stake prevent a resumption, although another member has the block.
     IgnoreBoundaryBlock,
     /// A validator at height 0 does not wait for peers to connect.
     SkipDelayAtGenesis,
@@ -46,7 +46,7 @@ pub enum Rule {
 #[derive(Clone, Copy, Debug)]
 pub struct ResumeModel {
     pub rule: Rule,
-    /// If set, the journals are intact and the last validator gives any answer. Otherwise all
+    /// If set, the journals are intact and the last validator gives any response. Otherwise all
     /// validators are honest, and every journal ends below the checkpoint.
     pub is_intact: bool,
 }
@@ -59,7 +59,7 @@ struct Validator {
     has_floor: bool,
     has_proof: bool,
     can_reach_observer: bool,
-    /// Whether it, or a peer before answering it, has verified the checkpoint. Only a property reads this.
+    /// Whether it, or a peer before responding to it, has verified the checkpoint. Only a property reads this.
     is_informed: bool,
     has_resumed: bool,
 }
@@ -79,10 +79,10 @@ pub enum Step {
     FetchBlocks {
         peer: usize,
     },
-    /// The honest validators in `peer_mask` answer, and the validator resumes if the rules allow it.
+    /// The honest validators in `peer_mask` respond, and the validator resumes if the rules allow it.
     Challenge {
         peer_mask: u8,
-        byzantine_answer: Option<RecordState>,
+        byzantine_response: Option<RecordState>,
     },
 }
 
@@ -105,7 +105,7 @@ impl ResumeModel {
         if self.is_intact { LAST_INDEX } else { VALIDATOR_COUNT }
     }
 
-    fn list_byzantine_answers(&self) -> &'static [Option<RecordState>] {
+    fn list_byzantine_responses(&self) -> &'static [Option<RecordState>] {
         match self.is_intact {
             true => &[None, Some(RecordState::Present), Some(RecordState::BeforeBoundary)],
             false => &[None],
@@ -113,12 +113,12 @@ impl ResumeModel {
     }
 
     /// Returns `None` if the validator is below its floor.
-    fn get_answer(&self, state: &State, index: usize) -> Option<RecordState> {
+    fn get_response(&self, state: &State, index: usize) -> Option<RecordState> {
         let validator = &state.validators[index];
         if validator.has_resumed || validator.journaled_height >= state.checkpoint_height {
             Some(RecordState::Present)
         } else if validator.has_snapshot && state.checkpoint_height == BOUNDARY_HEIGHT {
-            let is_ignored = self.rule == Rule::IgnoreBoundaryAnswers;
+            let is_ignored = self.rule == Rule::IgnoreBoundaryResponses;
             Some(if is_ignored { RecordState::Present } else { RecordState::BeforeBoundary })
         } else {
             let is_waived = validator.has_snapshot && self.rule == Rule::SnapshotReachesFloor;
@@ -131,7 +131,7 @@ impl ResumeModel {
         state: &mut State,
         index: usize,
         peer_mask: u8,
-        byzantine_answer: Option<RecordState>,
+        byzantine_response: Option<RecordState>,
     ) {
         let mut validator = state.validators[index];
         let skips_delay = self.rule == Rule::SkipDelayAtGenesis && validator.journaled_height == 0;
@@ -139,7 +139,7 @@ impl ResumeModel {
         if validator.can_reach_observer && !skips_delay {
             validator.verify_checkpoint();
         }
-        let mut answers = Vec::from_iter(byzantine_answer);
+        let mut responses = Vec::from_iter(byzantine_response);
         for peer in (0..VALIDATOR_COUNT).filter(|peer| *peer != index && peer_mask >> peer & 1 == 1)
         {
             validator.is_informed |= state.validators[peer].is_informed;
@@ -147,19 +147,19 @@ impl ResumeModel {
                 validator.verify_checkpoint();
             }
             if state.is_in_second_epoch(peer) == state.is_in_second_epoch(index) {
-                answers.extend(self.get_answer(state, peer));
+                responses.extend(self.get_response(state, peer));
             }
         }
         state.validators[index] = validator;
-        let own_answer = self.get_answer(state, index);
-        let lagging_answers = answers.iter().chain(&own_answer);
+        let own_response = self.get_response(state, index);
+        let lagging_responses = responses.iter().chain(&own_response);
         let lagging_count =
-            lagging_answers.filter(|answer| **answer == RecordState::BeforeBoundary).count();
+            lagging_responses.filter(|response| **response == RecordState::BeforeBoundary).count();
         let is_refused =
             self.rule == Rule::IgnoreBoundaryBlock && VALIDATOR_COUNT - lagging_count < QUORUM_SIZE;
-        let own_view = (own_answer.unwrap_or(RecordState::Present), own_answer.is_some());
+        let own_view = (own_response.unwrap_or(RecordState::Present), own_response.is_some());
         state.validators[index].has_resumed |= !is_refused
-            && poll_after_longest_wait(Freshness::Confirmed, VALIDATOR_COUNT, own_view, &answers);
+            && poll_after_longest_wait(Freshness::Confirmed, VALIDATOR_COUNT, own_view, &responses);
     }
 
     fn apply_step(&self, state: &mut State, index: usize, step: Step) {
@@ -186,16 +186,16 @@ impl ResumeModel {
                     validator.journaled_height = validator.journaled_height.max(height);
                 }
             }
-            Step::Challenge { peer_mask, byzantine_answer } => {
-                self.challenge_peers(state, index, peer_mask, byzantine_answer);
+            Step::Challenge { peer_mask, byzantine_response } => {
+                self.challenge_peers(state, index, peer_mask, byzantine_response);
             }
         }
     }
 
-    /// Returns whether all honest validators resume once they exchange their blocks and answers.
-    fn can_resume(&self, mut state: State, byzantine_answer: Option<RecordState>) -> bool {
+    /// Returns whether all honest validators resume once they exchange their blocks and responses.
+    fn can_resume(&self, mut state: State, byzantine_response: Option<RecordState>) -> bool {
         let honest_count = self.count_honest_validators();
-        let challenge = Step::Challenge { peer_mask: (1 << honest_count) - 1, byzantine_answer };
+        let challenge = Step::Challenge { peer_mask: (1 << honest_count) - 1, byzantine_response };
         for step in (0..honest_count).map(|peer| Step::FetchBlocks { peer }).chain([challenge]) {
             (0..honest_count).for_each(|index| self.apply_step(&mut state, index, step));
         }
@@ -243,10 +243,11 @@ impl Model for ResumeModel {
                 ]);
             }
             steps.extend((0..honest_count).map(|peer| Step::FetchBlocks { peer }));
-            for &byzantine_answer in self.list_byzantine_answers() {
+            for &byzantine_response in self.list_byzantine_responses() {
                 let masks = 0..1 << honest_count;
-                steps
-                    .extend(masks.map(|peer_mask| Step::Challenge { peer_mask, byzantine_answer }));
+                steps.extend(
+                    masks.map(|peer_mask| Step::Challenge { peer_mask, byzantine_response }),
+                );
             }
             actions.extend(steps.into_iter().map(|step| (index, step)));
         }
@@ -262,14 +263,14 @@ impl Model for ResumeModel {
     fn properties(&self) -> Vec<Property<Self>> {
         let coverage =
             Property::<Self>::sometimes("a journal ends below the boundary", |model, state| {
-                model.get_answer(state, 0) == Some(RecordState::BeforeBoundary)
+                model.get_response(state, 0) == Some(RecordState::BeforeBoundary)
             });
         let invariant = match self.is_intact {
             true => Property::<Self>::always(INTACT_QUORUM_RESUMES, |model, state| {
                 model
-                    .list_byzantine_answers()
+                    .list_byzantine_responses()
                     .iter()
-                    .all(|answer| model.can_resume(*state, *answer))
+                    .all(|response| model.can_resume(*state, *response))
             }),
             false => Property::<Self>::always(EVIDENCE_PREVENTS_RESUME, |_, state| {
                 !state

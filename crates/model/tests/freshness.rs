@@ -28,22 +28,22 @@ fn each_weakened_rule_and_each_false_assumption_forks() {
     }
 }
 
-/// A lost commit vote can complete a certificate after the answers.
+/// A lost commit vote can complete a certificate after the responses.
 #[test]
-fn answers_of_peers_with_current_records_do_not_make_an_old_record_safe() {
+fn responses_of_peers_with_current_records_do_not_make_an_old_record_safe() {
     for (peer_count, byzantine_count) in [(2, 0), (3, 1)] {
-        let rule = Rule::PeerAnswers { peer_count, is_fenced: false };
+        let rule = Rule::PeerResponses { peer_count, is_fenced: false };
         assert_counterexample(build_model(rule, byzantine_count), NO_FORK);
     }
 }
 
-/// So only a quorum of answers tolerates every Byzantine minority, and a quorum can commit the nonce.
+/// So only a quorum of responses tolerates every Byzantine minority, and a quorum can commit the nonce.
 #[test]
-fn fenced_answers_are_safe_only_if_they_share_an_honest_validator_with_every_quorum() {
+fn fenced_responses_are_safe_only_if_they_share_an_honest_validator_with_every_quorum() {
     const QUORUM_SIZE: usize = 3;
     for peer_count in 1..=3 {
         for byzantine_count in 0..=1 {
-            let rule = Rule::PeerAnswers { peer_count, is_fenced: true };
+            let rule = Rule::PeerResponses { peer_count, is_fenced: true };
             let model = build_model(rule, byzantine_count);
             match peer_count + QUORUM_SIZE > model.validator_count + byzantine_count {
                 true => assert_properties(model),

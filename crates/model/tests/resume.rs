@@ -9,7 +9,7 @@ fn evidence_prevents_a_resumption_from_old_records() {
 }
 
 #[test]
-fn an_intact_quorum_resumes_despite_false_answers() {
+fn an_intact_quorum_resumes_despite_false_responses() {
     assert_properties(ResumeModel { rule: Rule::Product, is_intact: true });
 }
 
@@ -19,7 +19,7 @@ fn each_weakened_rule_resumes_from_old_records() {
         Rule::VolatileFloor,
         Rule::VolatileProof,
         Rule::SnapshotReachesFloor,
-        Rule::IgnoreBoundaryAnswers,
+        Rule::IgnoreBoundaryResponses,
         Rule::SkipDelayAtGenesis,
     ] {
         assert_counterexample(ResumeModel { rule, is_intact: false }, EVIDENCE_PREVENTS_RESUME);

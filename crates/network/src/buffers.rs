@@ -14,7 +14,7 @@ use crate::framing::Stream;
 
 /// All connections' partial and unsent messages.
 const MAX_BUFFERED_BYTES: usize = 384 << 20;
-/// The part of that which observers may hold as partial messages and unsent `sync` answers.
+/// The part of that which observers may hold as partial messages and unsent `sync` responses.
 const MAX_OBSERVER_BYTES: usize = 128 << 20;
 
 /// `unsent_bytes` counts each message in the send queues once.
@@ -31,8 +31,8 @@ pub(crate) fn limit_buffers(connections: &[Arc<Connection>], unsent_bytes: usize
         connection.held_byte_ticks.fetch_add(held_bytes as u64, Relaxed);
         holders.push((connection, held_bytes));
         if connection.is_observer() {
-            let answer_bytes = connection.get_queued_bytes(Stream::Direct(Channel::Sync));
-            observers.push((connection, partial_bytes + answer_bytes));
+            let response_bytes = connection.get_queued_bytes(Stream::Direct(Channel::Sync));
+            observers.push((connection, partial_bytes + response_bytes));
         }
     }
     let observer_bytes = observers.iter().map(|(_, bytes)| bytes).sum();

@@ -36,7 +36,7 @@ const MAX_BATCHES_PER_TURN: usize = 4;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Control {
-    /// The request is answered by [`Control::Pong`].
+    /// The request is acknowledged by [`Control::Pong`].
     Ping,
     /// Replaces the sender's identities and its [lease number](crate::Settings::lease_number).
     Identities {
@@ -47,7 +47,7 @@ pub(crate) enum Control {
     Pong,
     /// Has no effect beyond that of any received byte.
     Padding,
-    /// Validators that have not answered the sender.
+    /// Validators that have not responded to the sender.
     Suspects(Vec<PublicKey>),
     /// See [`crate::Network::set_missing_validators`].
     MissingValidators(Option<Vec<PublicKey>>),
@@ -75,7 +75,7 @@ pub(crate) struct Connection {
     pub(crate) quota: ArcSwap<Quota>,
     pub(crate) liveness: Mutex<Liveness>,
     /// The messages of any channel that were sent since the last byte arrived.
-    pub(crate) unanswered_message_count: AtomicUsize,
+    pub(crate) unacknowledged_message_count: AtomicUsize,
     pub(crate) warm_up: WarmUp,
     /// Reading waits for the replica, so silence is not the peer's fault.
     pub(crate) is_paused: AtomicBool,
@@ -126,7 +126,7 @@ impl Connection {
             closed: CancellationToken::new(),
             quota: ArcSwap::new(Quota::new(true)),
             liveness: Mutex::default(),
-            unanswered_message_count: AtomicUsize::new(0),
+            unacknowledged_message_count: AtomicUsize::new(0),
             is_paused: AtomicBool::new(false),
             partial_message_bytes: AtomicUsize::new(0),
             held_byte_ticks: AtomicU64::new(0),
@@ -172,7 +172,7 @@ impl Connection {
     /// Returns whether the queue admitted the message. Never waits for the peer.
     pub(crate) fn send(&self, stream: Stream, message: &Bytes) -> bool {
         if stream != Stream::Control {
-            self.unanswered_message_count.fetch_add(1, Relaxed);
+            self.unacknowledged_message_count.fetch_add(1, Relaxed);
         }
         self.write_message(stream, message, PacketBoundary::Anywhere)
     }

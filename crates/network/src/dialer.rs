@@ -24,7 +24,7 @@ const MIN_REFUSED_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// Follows a [`NegotiationError`]. A validator whose program is replaced dials this node when it starts.
 pub(crate) const VERSION_ERROR_BACKOFF: Duration = Duration::from_secs(30);
-/// Limits the wait for the probe of this node's own address, which a firewall may leave unanswered.
+/// Limits the wait for the probe of this node's own address, which a firewall may leave without a response.
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(1);
 /// The dials in progress, so that a launch does not start a handshake between all pairs at once.
 pub(crate) const MAX_CONCURRENT_DIALS: usize = 64;

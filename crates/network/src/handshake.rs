@@ -1,6 +1,6 @@
 //! Mutual authentication after the TLS handshake.
 //!
-//! The dialer sends a [`Hello`]. The acceptor answers with its own, or with the reason for a
+//! The dialer sends a [`Hello`]. The acceptor responds with its own, or with the reason for a
 //! refusal. Each of the two messages is the sender's [`Program`], a `u16` length and a Borsh body.
 //! The dialer writes before it knows the acceptor's versions, so no version may change the hello.
 //! If either asks for it, the ends then [exchange padding](exchange_padding).

@@ -40,7 +40,7 @@ impl HandshakeThread {
         Ok(thread)
     }
 
-    /// Call this only for a listed peer, so that strangers cannot raise the priority of their handshakes.
+    /// Call this only for a listed peer, so that unlisted peers cannot raise the priority of their handshakes.
     pub(crate) fn record_late_handshake(&self, source: PeerSource) {
         let mut late_sources = self.late_sources.lock();
         late_sources.retain(|_, late_at| late_at.elapsed() < ESCALATION_DURATION);

@@ -1,9 +1,9 @@
 //! Failure detection and round-trip measurement, at a cost that does not grow with the set.
 //!
 //! Any received byte shows that a peer runs. In each tick, a node pings a fixed number of peers: those
-//! that have left the most messages unanswered, and those that it has not pinged for the longest
+//! that have left the most messages unacknowledged, and those that it has not pinged for the longest
 //! time. In a large set one node pings a given peer rarely, but some node does so several times a
-//! second. As in SWIM, each node that misses an answer names that peer to a few others. They then
+//! second. As in SWIM, each node that misses a response names that peer to a few others. They then
 //! ping it themselves, so a false suspicion costs one ping and disconnects nobody.
 //!
 //! Whatever peers send, a connection carries at most one ping and one list of suspects from this node
@@ -45,7 +45,7 @@ pub(crate) struct Liveness {
     ticks_since_ping: u32,
     ping_count: u32,
     /// The ticks since the first ping after which no byte has arrived.
-    unanswered_ticks: Option<u32>,
+    silent_ticks: Option<u32>,
     /// Whether a list of suspects has named the peer since its last byte arrived.
     pub is_suspected: bool,
     /// Whether this node has named the peer since then.
@@ -55,20 +55,20 @@ pub(crate) struct Liveness {
 impl Liveness {
     pub(crate) fn record_ping(&mut self) {
         (self.ticks_since_ping, self.ping_count) = (0, self.ping_count.saturating_add(1));
-        self.unanswered_ticks.get_or_insert(0);
+        self.silent_ticks.get_or_insert(0);
     }
 
     pub(crate) fn record_arrival(&mut self) {
-        (self.unanswered_ticks, self.is_suspected, self.is_reported) = (None, false, false);
+        (self.silent_ticks, self.is_suspected, self.is_reported) = (None, false, false);
     }
 
     fn record_tick(&mut self) {
         self.ticks_since_ping = self.ticks_since_ping.saturating_add(1);
-        self.unanswered_ticks = self.unanswered_ticks.map(|ticks| ticks + 1);
+        self.silent_ticks = self.silent_ticks.map(|ticks| ticks + 1);
     }
 
     pub(crate) fn is_silent(&self) -> bool {
-        self.unanswered_ticks >= Some(SILENT_TICKS)
+        self.silent_ticks >= Some(SILENT_TICKS)
     }
 }
 
@@ -93,7 +93,7 @@ impl RoundTrips {
     }
 }
 
-/// Selects the peers to ping in one tick. Each comes with its count of unanswered messages.
+/// Selects the peers to ping in one tick. Each comes with its count of unacknowledged messages.
 fn select_pinged_indices(peers: &[(Liveness, usize)]) -> Vec<usize> {
     let due =
         (0..peers.len()).filter(|index| peers[*index].0.ticks_since_ping >= TICKS_PER_INTERVAL);
@@ -104,7 +104,7 @@ fn select_pinged_indices(peers: &[(Liveness, usize)]) -> Vec<usize> {
     selected.extend(others.extract_if(.., is_new).take(INITIAL_PINGS_PER_TICK));
     // Each peer that has just fallen silent widens the search, so an isolated node soon knows it.
     let miss_count =
-        peers.iter().filter(|(peer, _)| peer.unanswered_ticks == Some(SILENT_TICKS)).count();
+        peers.iter().filter(|(peer, _)| peer.silent_ticks == Some(SILENT_TICKS)).count();
     selected.extend(others.drain(..others.len().min(PINGS_PER_TICK * (1 + miss_count))));
     others.retain(|index| peers[*index].1 > 0);
     others.sort_by_key(|index| Reverse(peers[*index].1));
@@ -145,10 +145,10 @@ impl FailureDetector {
                 }
                 true => {}
             }
-            if liveness.unanswered_ticks >= Some(DISCONNECT_TICKS) {
+            if liveness.silent_ticks >= Some(DISCONNECT_TICKS) {
                 connection.close("the peer is silent");
             }
-            (*liveness, connection.unanswered_message_count.load(Relaxed))
+            (*liveness, connection.unacknowledged_message_count.load(Relaxed))
         };
         let peers: Vec<_> = connections.iter().map(advance_liveness).collect();
         select_pinged_indices(&peers).into_iter().for_each(|index| connections[index].send_ping());
@@ -186,7 +186,7 @@ impl FailureDetector {
 mod tests {
     use super::*;
 
-    /// Runs `tick_count` ticks in which the peers from `first_running_index` answer. Counts the pings.
+    /// Runs `tick_count` ticks in which the peers from `first_running_index` respond. Counts the pings.
     fn run_ticks(
         peers: &mut [(Liveness, usize)],
         first_running_index: usize,
@@ -231,7 +231,7 @@ mod tests {
     }
 
     #[test]
-    fn a_suspect_and_a_recipient_of_unanswered_messages_are_found_silent_within_an_interval() {
+    fn a_suspect_and_a_recipient_of_unacknowledged_messages_are_found_silent_within_an_interval() {
         let mut peers = connect_peers(1000);
         (peers[700].0.is_suspected, peers[800].1) = (true, 3);
         run_ticks(&mut peers, 1000, SILENT_TICKS + 1);

@@ -257,7 +257,7 @@ impl Network {
         Some(self.mesh.find_connection(identity)?.program.release.to_string())
     }
 
-    /// Returns why the last handshake with a listed peer failed, if its address answered.
+    /// Returns why the last handshake with a listed peer failed, if its address responded.
     pub fn get_refusal(&self, identity: &PublicKey) -> Option<String> {
         self.mesh.refusals.lock().get(identity).cloned()
     }

@@ -12,13 +12,13 @@ pub enum Activity {
     Recovering,
     AwaitingNonce,
     CatchingUp,
-    /// Its disk or its replica makes no progress.
+    /// The node's disk or its replica makes no progress.
     Stalled,
     /// This node is a validator that has recovered, but signs no prepare votes.
     NotVoting,
     /// The validator has restarted without a witness, and its operator has not run `handoff confirm-intact`.
     AwaitingConfirmation,
-    /// Its program lacks the chain's protocol version.
+    /// The node's program lacks the chain's protocol version.
     Outdated,
 }
 

@@ -1,6 +1,6 @@
 //! The header of every handshake message, on peer connections and on a remote signer's.
 //!
-//! Its encoding never changes, so any two programs can tell each other why they cannot connect.
+//! This encoding never changes, so any two programs can tell each other why they cannot connect.
 
 use std::fmt::{self, Display, Formatter};
 use std::io;

@@ -37,7 +37,7 @@ pub(crate) struct Reader<'a> {
     /// The number of messages that the last read completed.
     message_count: usize,
     /// Whether the present read has had a ping. An honest peer has at most one outstanding.
-    has_answered_ping: bool,
+    has_ping_response: bool,
 }
 
 impl<'a> Reader<'a> {
@@ -48,7 +48,7 @@ impl<'a> Reader<'a> {
             assembler: Assembler::default(),
             identity_update_count: 0,
             message_count: 0,
-            has_answered_ping: false,
+            has_ping_response: false,
         }
     }
 
@@ -96,7 +96,7 @@ impl<'a> Reader<'a> {
 
     fn handle_ciphertext(&mut self, mut ciphertext: &[u8]) -> io::Result<()> {
         self.connection.liveness.lock().record_arrival();
-        self.connection.unanswered_message_count.store(0, Relaxed);
+        self.connection.unacknowledged_message_count.store(0, Relaxed);
         let mut messages = MESSAGES.take();
         let mut wire = self.connection.wire.lock();
         loop {
@@ -120,7 +120,7 @@ impl<'a> Reader<'a> {
         if unknown_count > 0 {
             self.mesh.unknown_frame_count.fetch_add(unknown_count as u64, Relaxed);
         }
-        (self.message_count, self.has_answered_ping) = (messages.len() + unknown_count, false);
+        (self.message_count, self.has_ping_response) = (messages.len() + unknown_count, false);
         let result = messages
             .drain(..)
             .try_for_each(|(stream, message)| self.handle_message(stream, message));
@@ -158,9 +158,9 @@ impl<'a> Reader<'a> {
 
     fn handle_control(&mut self, control: Control) -> io::Result<()> {
         match control {
-            Control::Ping if self.has_answered_ping => {}
+            Control::Ping if self.has_ping_response => {}
             Control::Ping => {
-                self.has_answered_ping = true;
+                self.has_ping_response = true;
                 _ = self.connection.send(Stream::Control, &encode(&Control::Pong).into())
             }
             Control::Padding => {}

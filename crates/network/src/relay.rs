@@ -141,7 +141,7 @@ impl Mesh {
             let is_change =
                 !matches!(input, Some(RelayInput::Packet { .. } | RelayInput::Send { .. }));
             match input {
-                // A node that has just started will soon have direct links. An answer to a probe
+                // A node that has just started will soon have direct links. A response to a probe
                 // would make its peers sign and relay every message to it until then.
                 Some(RelayInput::Packet { .. })
                     if now < HANDSHAKE_TIMEOUT && !self.first_dials.lock().is_empty() => {}

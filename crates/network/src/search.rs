@@ -1,6 +1,6 @@
 //! Dialing every other known address while the connected peers cannot bring this node up to date.
 //!
-//! A dialer stops at the first address of a name that answers, and accepts only its listed identity.
+//! A dialer stops at the first address of a name that responds, and accepts only its listed identity.
 //! That peer may be stopped or on a discarded history, and the validators may have rotated their keys
 //! since this node's epoch. So a search accepts any node of this chain, as an observer unless it is
 //! listed. Nothing redials such a connection, except the next search.

@@ -248,7 +248,7 @@ fn an_observer_takes_a_slot_from_an_address_that_holds_all() {
 #[test]
 fn failed_handshakes_are_throttled_before_tls_and_the_host_still_dials_validators() {
     let host = start_node(1, |_| {});
-    // TLS answers these bytes with an alert. A throttled connection gets no answer.
+    // TLS responds to these bytes with an alert. A throttled connection gets no response.
     wait_until(|| {
         let mut socket = TcpStream::connect(host.get_entry().1).unwrap();
         socket.write_all(b"not a TLS record").unwrap();
@@ -489,7 +489,7 @@ fn idle_sockets_do_not_abort_the_handshake_of_another_address() {
     let mut idle_sockets: Vec<_> =
         (0..20).map(|_| connect_from([127, 0, 0, 1], &host.get_entry().1)).collect();
     assert_eq!(idle_sockets[0].read(&mut [0]).unwrap(), 0);
-    // TLS answers these bytes with an alert.
+    // TLS responds to these bytes with an alert.
     other_socket.write_all(b"not a TLS record").unwrap();
     assert_eq!(other_socket.read(&mut [0]).unwrap(), 1);
 }

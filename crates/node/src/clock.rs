@@ -54,7 +54,7 @@ impl Clock {
         Time { monotonic: self.started_at.elapsed(), wall_ms }
     }
 
-    /// Its `wall_ms` is meaningless before the first [`Clock::set_network_offset`].
+    /// The result's `wall_ms` is meaningless before the first [`Clock::set_network_offset`].
     pub(crate) fn get_network_time(&self) -> Time {
         let offset_ms = self.network_offset_ms.load(Ordering::Relaxed);
         let wall_ms = (get_uptime().as_millis() as u64).saturating_add_signed(offset_ms);

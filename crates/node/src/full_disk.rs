@@ -1,4 +1,4 @@
-//! Pruning the log before a start, because a running node would fill the disk before the archives answer.
+//! Pruning the log before a start, because a running node would fill the disk before the archives respond.
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;

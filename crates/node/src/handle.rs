@@ -100,9 +100,9 @@ pub struct Node {
     pub genesis: Genesis,
     pub genesis_hash: handoff_types::Hash,
     pub chain_id: ChainId,
-    /// Its calls block on the disk.
+    /// Calls to this field block on the disk.
     pub storage: Storage,
-    /// Its calls block on the disk.
+    /// Calls to this field block on the disk.
     pub accounts: AccountIndex,
     /// The log in the object stores, if the configuration has any.
     pub(crate) stored_log: Option<Arc<handoff_store::StoredLog>>,
@@ -183,7 +183,7 @@ impl Node {
         read_value(status.as_ref().expect("the API starts after the first status"))
     }
 
-    /// Its `wall_ms` is network time, which block timestamps follow.
+    /// The result's `wall_ms` is network time, which block timestamps follow.
     pub fn get_time(&self) -> Time {
         self.clock.get_network_time()
     }

@@ -1,6 +1,6 @@
 //! Predicts the payload actor's refusal of a batch, so that it costs no verification.
 //!
-//! Retries would otherwise multiply that work, and slow the commits that make room. The prediction
+//! Retries would otherwise multiply that work, and slow the commits that free capacity. The prediction
 //! comes from the last refusal and expires, so only the payload actor ever defines a limit.
 
 use std::sync::Arc;
@@ -60,7 +60,7 @@ impl Intake {
     /// Returns `None` if the payload actor, which has been sent `queued_count` unresolved
     /// transactions, would refuse a batch of `length`. Only then does it need `list_senders`, which
     /// returns the sender of each transfer that is new to this node.
-    pub fn reserve_room(
+    pub fn reserve_capacity(
         &self,
         length: usize,
         queued_count: usize,
@@ -109,7 +109,7 @@ mod tests {
             (vec![LIGHT_SENDER; 240], true),
             (Vec::new(), true),
         ] {
-            let reservation = intake.reserve_room(500, 1000, || senders.clone(), now);
+            let reservation = intake.reserve_capacity(500, 1000, || senders.clone(), now);
             assert_eq!(reservation.is_some(), is_expected, "{} senders", senders.len());
         }
     }
@@ -118,11 +118,12 @@ mod tests {
     fn a_batch_counts_during_its_verification() {
         let now = Instant::now();
         let intake = create_full_intake(now);
-        let reserve_room = || intake.reserve_room(100, 850, || vec![HEAVY_SENDER; 100], now);
-        let first = reserve_room();
-        assert!(first.is_some() && reserve_room().is_none());
+        let reserve_capacity =
+            || intake.reserve_capacity(100, 850, || vec![HEAVY_SENDER; 100], now);
+        let first = reserve_capacity();
+        assert!(first.is_some() && reserve_capacity().is_none());
         drop(first);
-        assert!(reserve_room().is_some());
+        assert!(reserve_capacity().is_some());
     }
 
     /// The durations are literals, so that a change of the documented limit fails this test.
@@ -133,7 +134,7 @@ mod tests {
         intake.record_stale_refusal(start);
         for (age_ms, is_expected) in [(999, true), (1000, false)] {
             let now = start + Duration::from_millis(age_ms);
-            let reservation = intake.reserve_room(2, 1000, || vec![HEAVY_SENDER; 2], now);
+            let reservation = intake.reserve_capacity(2, 1000, || vec![HEAVY_SENDER; 2], now);
             assert_eq!([reservation.is_none(), intake.has_stale_refusal(now)], [is_expected; 2]);
         }
     }

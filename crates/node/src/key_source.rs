@@ -92,7 +92,7 @@ pub(crate) async fn wait_for_keyring(
 }
 
 impl KeySource {
-    /// Waits until a remote signer answers, because a node needs an identity key to reach its peers.
+    /// Waits until a remote signer responds, because a node needs an identity key to reach its peers.
     pub(crate) async fn open(
         config: &Config,
         genesis: &Genesis,

@@ -4,7 +4,7 @@
 //! and acts on its [`Output`]s. Inputs that have to wait do so in a [`FairQueue`].
 //!
 //! 1. **Discovery.** While a member is unreachable, the router asks one reachable member at a time
-//!    which of the unlinked members it has a link to. The answers are claims that may be false.
+//!    which of the unlinked members it has a link to. The responses are claims that may be false.
 //! 2. **Selection.** The origin picks a path through those claims and names it in each packet.
 //! 3. **Verification.** A route counts only while the destination acknowledges probes on it. Each
 //!    acknowledgement reports lost messages, so a relay that forwards only probes is replaced too.

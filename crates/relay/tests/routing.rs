@@ -325,7 +325,7 @@ fn start_halves() -> Graph {
 }
 
 #[test]
-fn probes_of_many_routes_leave_room_for_messages_on_their_only_link() {
+fn probes_of_many_routes_leave_capacity_for_messages_on_their_only_link() {
     let mut graph = start_halves();
     graph.send_messages(5, 15, 40);
     let messages = graph.events.iter().filter(|(_, event)| matches!(event, Output::Message { .. }));

@@ -1,7 +1,7 @@
 //! The connection between a node and its signer: TLS 1.3, mutual authentication and framing.
 //!
 //! Both ends hold the same connection key, and sign the TLS channel binding and their role with it.
-//! The node sends its [`Program`] and a [`Hello`]. The signer answers with its `Program`, and with its
+//! The node sends its [`Program`] and a [`Hello`]. The signer responds with its `Program`, and with its
 //! own `Hello` or the reason for a refusal. No version may change the hello.
 
 use std::io;

@@ -65,7 +65,7 @@ impl LeaseState {
 
 #[derive(Clone, Debug, Default)]
 pub struct LinkStatus {
-    /// Whether the signer answers in time, also the requests that wait for its disk.
+    /// Whether the signer responds in time, also to the requests that wait for its disk.
     pub is_connected: bool,
     /// Whether it refuses the node's epoch, or all of its recent votes.
     pub is_refusing: bool,

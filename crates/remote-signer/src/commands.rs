@@ -13,7 +13,7 @@ use crate::protocol::{
     ConsensusRequest, FailoverRequest, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, NodeStatus, Request,
     Response, SignedVotes, SignerStatus,
 };
-use crate::session::ANSWER_TIMEOUT;
+use crate::session::RESPONSE_TIMEOUT;
 
 fn send_request(
     address: &str,
@@ -24,7 +24,7 @@ fn send_request(
         let (mut stream, _) = credentials.connect(address).await?;
         write_frame(&mut stream, &(0_u64, request), MAX_REQUEST_BYTES).await?;
         let frame = read_message(&mut stream, MAX_RESPONSE_BYTES);
-        match limit_time(ANSWER_TIMEOUT, "answer", frame).await?.1 {
+        match limit_time(RESPONSE_TIMEOUT, "response", frame).await?.1 {
             Some(Response::Refused(cause)) => Err(io::Error::other(cause)),
             Some(response) => Ok(response),
             None => Err(io::Error::other("the response is of a later protocol version")),

@@ -72,7 +72,7 @@ impl State {
 
 impl SigningService {
     /// The request may take as long as the verification of a transcript, but delays a vote by one sync at most.
-    pub fn answer_dkg_request(&self, request: DkgRequest) -> io::Result<Response> {
+    pub fn handle_dkg_request(&self, request: DkgRequest) -> io::Result<Response> {
         let result = match request {
             DkgRequest::LoadTranscript { session, transcript } => {
                 self.load_transcript(session, &transcript)

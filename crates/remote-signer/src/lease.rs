@@ -18,7 +18,7 @@ pub type ConnectionId = u64;
 pub enum LeaseDecision {
     Granted,
     Denied,
-    /// The holder may be the starting node's previous process, until it is heard from again.
+    /// The holder may be the starting node's previous process, until its next message arrives.
     Postponed,
 }
 
@@ -105,11 +105,13 @@ impl LeaseTable {
             self.nodes.values_mut().for_each(|node| node.unreached = None);
         }
         let holder = self.holder.and_then(|holder| self.nodes.get(&holder));
-        let is_holder_heard =
+        let is_holder_responsive =
             holder.is_some_and(|holder| holder.last_request_at > first_request_at);
         match is_granted {
             true => LeaseDecision::Granted,
-            false if role == NodeRole::Starting && !is_holder_heard => LeaseDecision::Postponed,
+            false if role == NodeRole::Starting && !is_holder_responsive => {
+                LeaseDecision::Postponed
+            }
             false => LeaseDecision::Denied,
         }
     }

@@ -1,7 +1,7 @@
 //! A process that holds a validator's keys and enforces the safety rules, and a node's client of it.
 //!
 //! The signer does not trust the node. It follows the handoffs from genesis, verifies every
-//! certificate and transcript that a rule depends on, and syncs its own record before it answers.
+//! certificate and transcript that a rule depends on, and syncs its own record before it responds.
 //! The consensus key, the decryption key and the threshold shares never leave it. The node receives
 //! the identity key, with which it authenticates connections, proposals and dealings.
 //! `docs/protocol/remote-signer.md` states what a compromised node can and cannot obtain.

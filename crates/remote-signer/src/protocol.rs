@@ -1,7 +1,7 @@
 //! The messages between a node and its signer.
 //!
 //! After the handshake, each frame is a `u32` length, a `u64` request id and a Borsh body. Each
-//! request gets one response with its id. [`ConsensusRequest`]s are answered in order. A request that the
+//! request gets one response with its id. [`ConsensusRequest`]s are handled in order. A request that the
 //! signer's versions lack is refused. `docs/protocol/network.md` has the rules for changing a message.
 
 use std::sync::Arc;
@@ -28,7 +28,7 @@ pub const MAX_NODE_NAME_BYTES: usize = 300;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Request {
     Consensus(ConsensusRequest),
-    /// These may verify a transcript, so another thread answers them.
+    /// These may verify a transcript, so another thread handles them.
     Dkg(Box<DkgRequest>),
     Failover(FailoverRequest),
 }
@@ -53,7 +53,7 @@ pub struct LeaseRequest {
     pub progress: Option<NodeProgress>,
 }
 
-/// The last answer that a node's process has had to a [`LeaseRequest`], on any connection.
+/// The last response that a node's process has had to a [`LeaseRequest`], on any connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum NodeRole {
     Starting,
@@ -151,7 +151,7 @@ impl TranscriptId {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 #[expect(clippy::large_enum_variant, reason = "a request is boxed")]
 pub enum DkgRequest {
-    /// Answers [`Response::MissingTranscript`].
+    /// Responds to [`Response::MissingTranscript`].
     LoadTranscript {
         session: KeySession,
         transcript: Transcript,

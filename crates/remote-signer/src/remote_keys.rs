@@ -36,7 +36,7 @@ struct RemoteShares {
 }
 
 impl Link {
-    /// Blocks until the signer answers or the connection ends.
+    /// Blocks until the signer responds or the connection ends.
     fn send_dkg_request(&self, request: DkgRequest) -> Result<Response, NotSigned> {
         let (sender, receiver) = std::sync::mpsc::channel();
         // A full queue drops the sender.

@@ -98,7 +98,7 @@ async fn serve_connection(
             }
             let body = (request_id, response);
             let write = write_frame(&mut writer, &body, MAX_RESPONSE_BYTES);
-            limit_time(IDLE_TIMEOUT, "room for a response", write).await?;
+            limit_time(IDLE_TIMEOUT, "capacity for a response", write).await?;
         }
     };
     let Err(error): io::Result<Infallible> = tokio::select! {
@@ -114,7 +114,7 @@ fn add_limited_task(tasks: &mut VecDeque<AbortHandle>, task: AbortHandle, max_co
     tasks.drain(..tasks.len().saturating_sub(max_count)).for_each(|oldest| oldest.abort());
 }
 
-/// Answers the nodes that connect to `listener`. Returns only if the record cannot be written.
+/// Handles the nodes that connect to `listener`. Returns only if the record cannot be written.
 pub async fn serve_nodes(
     listener: TcpListener,
     credentials: Credentials,

@@ -192,8 +192,8 @@ impl SigningService {
         self.state.lock().key_file_error = Some(error);
     }
 
-    /// Answers the requests in order, with one sync for all of them.
-    pub fn answer_consensus_requests(
+    /// Handles the requests in order, with one sync for all of them.
+    pub fn handle_consensus_requests(
         &self,
         requests: Vec<ConsensusRequest>,
     ) -> io::Result<Vec<Response>> {

@@ -2,7 +2,7 @@
 //!
 //! Besides the node's requests, it sends heartbeats, asks for the lease, fetches the identity keys when the signer's
 //! key file changes, and sends the handoffs and the epochs that the signer lacks. A request that
-//! gets no answer in time ends the connection.
+//! gets no response in time ends the connection.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -29,10 +29,10 @@ use crate::remote_keys::RemoteKeys;
 use crate::server::LogLimiter;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
-pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The timeout allows for the verification of the largest transcript on a slow machine.
-const DKG_ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
-/// A signer with a slow disk still answers heartbeats, so the fault of a vote that timed out lasts
+const DKG_RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A signer with a slow disk still responds to heartbeats, so the fault of a vote that timed out lasts
 /// until the next signature, or this long.
 const TIMEOUT_FAULT_DURATION: Duration = Duration::from_secs(30);
 /// This many refused votes in a row are a fault. A few follow a crash of the node.
@@ -94,12 +94,12 @@ impl<'a> Session<'a> {
             let waiters = &self.state.borrow().waiters;
             for (waiter, sent_at) in waiters.values() {
                 let is_dkg = matches!(waiter, Waiter::Dkg(_));
-                let timeout = if is_dkg { DKG_ANSWER_TIMEOUT } else { ANSWER_TIMEOUT };
+                let timeout = if is_dkg { DKG_RESPONSE_TIMEOUT } else { RESPONSE_TIMEOUT };
                 if sent_at.elapsed() > timeout {
                     if waiters.values().any(|(waiter, _)| matches!(waiter, Waiter::Vote(_))) {
                         self.link.status.lock().timed_out_at = Some(Instant::now());
                     }
-                    return Err(io::Error::other(format!("no answer within {timeout:?}")));
+                    return Err(io::Error::other(format!("no response within {timeout:?}")));
                 }
             }
         }
@@ -228,7 +228,9 @@ impl<'a> Session<'a> {
             });
             let state = &mut *self.state.borrow_mut();
             let (waiter, sent_at) = state.waiters.remove(&request_id).ok_or_else(|| {
-                io::Error::other(format!("the signer answered the unknown request {request_id}"))
+                io::Error::other(format!(
+                    "the signer responded to the unknown request {request_id}"
+                ))
             })?;
             if let Response::Refused(cause) = &response {
                 self.link.status.lock().refusal_count += 1;

@@ -1,7 +1,7 @@
 //! The signer's two worker threads.
 //!
-//! One answers votes, with one sync for all that are queued, and moves the lease between two such
-//! batches. So a new holder's record has every vote of the previous one. The other thread answers DKG
+//! One handles votes, with one sync for all that are queued, and moves the lease between two such
+//! batches. So a new holder's record has every vote of the previous one. The other thread handles DKG
 //! requests, so that the verification of a transcript delays no vote.
 
 use std::io;
@@ -62,7 +62,7 @@ impl Workers {
         tasks.spawn_blocking(move || {
             while let Some((request, reply)) = dkg_jobs.blocking_recv() {
                 let response = match dkg_service.holds_lease(&reply) {
-                    true => dkg_service.answer_dkg_request(request)?,
+                    true => dkg_service.handle_dkg_request(request)?,
                     false => Refusal::Standby.into(),
                 };
                 dkg_service.metrics.record_response("dkg", &response);
@@ -109,22 +109,22 @@ impl SigningService {
                 Job::Failover(request, reply) => {
                     // A holder's renewal moves nothing, so it need not split the batch.
                     if !self.holds_lease(&reply) {
-                        self.answer_batch(&mut batch)?;
+                        self.handle_batch(&mut batch)?;
                     }
-                    let response = self.answer_failover_request(request, &reply)?;
+                    let response = self.handle_failover_request(request, &reply)?;
                     self.send_consensus_response(reply, response);
                 }
                 Job::Disconnection(connection) => self.leases.lock().remove_connection(connection),
             }
         }
-        self.answer_batch(&mut batch)
+        self.handle_batch(&mut batch)
     }
 
-    fn answer_batch(&self, batch: &mut Vec<(ConsensusRequest, Reply)>) -> io::Result<()> {
+    fn handle_batch(&self, batch: &mut Vec<(ConsensusRequest, Reply)>) -> io::Result<()> {
         let (requests, replies): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
         if !requests.is_empty() {
             for (reply, response) in
-                replies.into_iter().zip(self.answer_consensus_requests(requests)?)
+                replies.into_iter().zip(self.handle_consensus_requests(requests)?)
             {
                 self.send_consensus_response(reply, response);
             }
@@ -141,14 +141,14 @@ impl SigningService {
     }
 
     /// Times are those of the arrival, so a slow disk of the signer makes no node seem silent.
-    fn answer_failover_request(
+    fn handle_failover_request(
         &self,
         request: FailoverRequest,
         reply: &Reply,
     ) -> io::Result<Response> {
         let now = reply.received_at.saturating_duration_since(self.started_at);
         Ok(match request {
-            FailoverRequest::Lease(request) => self.answer_lease_request(request, reply, now)?,
+            FailoverRequest::Lease(request) => self.handle_lease_request(request, reply, now)?,
             FailoverRequest::ListNodes => Response::Nodes(self.list_nodes()),
             FailoverRequest::Promote { node_name } => {
                 let result = self.leases.lock().promote_node(&node_name, now);
@@ -160,7 +160,7 @@ impl SigningService {
         })
     }
 
-    fn answer_lease_request(
+    fn handle_lease_request(
         &self,
         request: LeaseRequest,
         reply: &Reply,

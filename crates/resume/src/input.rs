@@ -29,9 +29,9 @@ pub enum RecordState {
     Unconfirmed,
 }
 
-/// The answer of a member that sees no commits.
+/// The response of a member that sees no commits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Answer {
+pub struct Response {
     pub index: ValidatorIndex,
     pub stake: u128,
     /// The member's index and stake in the previous epoch's set.
@@ -57,12 +57,12 @@ impl From<&ValidatorSet> for StakeTotals {
     }
 }
 
-/// The node's state at a poll. It has adopted the certificates in all answers so far.
+/// The node's state at a poll. It has adopted the certificates in all responses so far.
 #[derive(Clone, Copy, Debug)]
 pub struct LocalView<'a> {
     pub stall_timeout: Duration,
-    /// `own_answer` is `None` unless the record covers a key of the current set that has yet to recover.
-    pub own_answer: Option<Answer>,
+    /// `own_response` is `None` unless the record covers a key of the current set that has yet to recover.
+    pub own_response: Option<Response>,
     pub validators: StakeTotals,
     pub previous_validators: StakeTotals,
     pub connected_peers: &'a [PublicKey],
@@ -79,7 +79,7 @@ pub enum Input<'a> {
     RecordWitnessed,
     /// Blocks up to this round have committed.
     Commit(Epoch, Round),
-    /// The live epochs have changed, or a snapshot has replaced the state. Earlier answers are void.
+    /// The live epochs have changed, or a snapshot has replaced the state. Earlier responses are void.
     StateReplaced,
     /// A stall has begun, and the blocks up to this round were certified before it.
     Stall(Epoch, Round),
@@ -87,8 +87,8 @@ pub enum Input<'a> {
     Challenge { members: &'a [PublicKey], connected_peers: &'a [PublicKey] },
     /// A peer has reported its progress. `is_ahead` means a later epoch or a greater height.
     PeerReport { peer: PublicKey, is_ahead: bool },
-    /// A member of the current epoch has answered this run's challenge.
-    Answer(Answer),
+    /// A member of the current epoch has responded to this run's challenge.
+    Response(Response),
     /// The node asks whether it may resume.
     Poll(LocalView<'a>),
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use handoff_types::{Epoch, PublicKey, Round, ValidatorIndex};
 
-use crate::{Answer, Freshness, Input, LocalView, Output, RecordState, StakeTotals, WaitReason};
+use crate::{Freshness, Input, LocalView, Output, RecordState, Response, StakeTotals, WaitReason};
 
 /// An absent validator gets this long to deliver a certificate that refutes a confirmation.
 pub const QUORUM_RESUME_DELAY: Duration = Duration::from_secs(30);
@@ -13,8 +13,8 @@ const PROMPT_RESUME_PERCENT: u128 = 90;
 pub const CHALLENGE_INTERVAL: Duration = Duration::from_millis(400);
 /// A running peer dials again within 3 s. This node cannot dial one that is in no set.
 pub const RECONNECT_DELAY: Duration = Duration::from_millis(3500);
-/// A connected peer gets this long to answer, from its first challenge.
-pub const PEER_ANSWER_TIMEOUT: Duration = Duration::from_secs(4);
+/// A connected peer gets this long to respond, from its first challenge.
+pub const PEER_RESPONSE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Identities and reports are free, so this limits the total time for which they alone delay a node.
 pub const MAX_PEER_WAIT: Duration = Duration::from_secs(35);
 
@@ -47,7 +47,7 @@ struct CommitInterval {
     chain_state: ChainState,
     /// The length of the stall at the last poll.
     stall_duration: Duration,
-    answers: BTreeMap<ValidatorIndex, Answer>,
+    responses: BTreeMap<ValidatorIndex, Response>,
     /// The peers that were connected at the last challenge.
     peer_reports: BTreeMap<PublicKey, PeerReport>,
 }
@@ -121,7 +121,9 @@ impl ResumeMachine {
                     (false, _) => PeerReport::NotAhead,
                 };
             }
-            Input::Answer(answer) => _ = self.interval.answers.insert(answer.index, answer),
+            Input::Response(response) => {
+                _ = self.interval.responses.insert(response.index, response)
+            }
             Input::Poll(view) => {
                 let pending_since = self.peer_wait.pending_since.take().unwrap_or(now);
                 self.peer_wait.total_duration += now.saturating_sub(pending_since);
@@ -141,7 +143,7 @@ impl ResumeMachine {
         self.freshness
     }
 
-    /// Returns what this node answers if its files alone show `stored_state`.
+    /// Returns the state that this node reports if its files alone show `stored_state`.
     pub fn get_record_state(&self, stored_state: RecordState) -> RecordState {
         match (stored_state, self.freshness) {
             (RecordState::Missing, _) | (_, Freshness::Confirmed | Freshness::Witnessed) => {
@@ -157,9 +159,12 @@ impl ResumeMachine {
         (duration >= stall_timeout).then_some(duration)
     }
 
-    /// Yields the members whose last answer in the current stall has `record_state`.
-    pub fn iter_answers(&self, record_state: RecordState) -> impl Iterator<Item = &Answer> {
-        self.interval.answers.values().filter(move |answer| answer.record_state == record_state)
+    /// Yields the members whose last response in the current stall has `record_state`.
+    pub fn iter_responses(&self, record_state: RecordState) -> impl Iterator<Item = &Response> {
+        self.interval
+            .responses
+            .values()
+            .filter(move |response| response.record_state == record_state)
     }
 
     fn start_interval(&mut self, started_at: Duration) {
@@ -167,20 +172,22 @@ impl ResumeMachine {
         self.interval = CommitInterval { started_at, ..CommitInterval::default() };
     }
 
-    /// Returns the members whose answer is missing or may change, and the peers that may be ahead.
+    /// Returns the members whose response is missing or may change, and the peers that may be ahead.
     fn challenge_peers(
         &mut self,
         members: &[PublicKey],
         connected_peers: &[PublicKey],
         now: Duration,
     ) -> Vec<PublicKey> {
-        let CommitInterval { answers, peer_reports, .. } = &mut self.interval;
-        let missing = PeerReport::Missing { deadline: now + PEER_ANSWER_TIMEOUT };
+        let CommitInterval { responses, peer_reports, .. } = &mut self.interval;
+        let missing = PeerReport::Missing { deadline: now + PEER_RESPONSE_TIMEOUT };
         *peer_reports = (connected_peers.iter())
             .map(|peer| (*peer, *peer_reports.get(peer).unwrap_or(&missing)))
             .collect();
         let members = members.iter().zip(0..).filter(|(_, index)| {
-            answers.get(index).is_none_or(|answer| answer.record_state == RecordState::Unconfirmed)
+            responses
+                .get(index)
+                .is_none_or(|response| response.record_state == RecordState::Unconfirmed)
         });
         // Each report of a later history makes the synchronizer ask for it.
         let peers = peer_reports.iter().filter(|(_, report)| **report != PeerReport::NotAhead);
@@ -194,16 +201,16 @@ impl ResumeMachine {
         let stall = self.measure_stall(view.stall_timeout, now).ok_or(WaitReason::NotStalled)?;
         // A joiner cannot resume before its epoch, but its wait counts.
         self.interval.stall_duration = stall;
-        let mut own_answer = view.own_answer.ok_or(WaitReason::NoRecord)?;
-        own_answer.record_state = self.get_record_state(own_answer.record_state);
-        self.interval.answers.insert(own_answer.index, own_answer);
+        let mut own_response = view.own_response.ok_or(WaitReason::NoRecord)?;
+        own_response.record_state = self.get_record_state(own_response.record_state);
+        self.interval.responses.insert(own_response.index, own_response);
         require(self.freshness != Freshness::Unknown, WaitReason::Unconfirmed)?;
-        // Even in a later stall, the running validators get one stall timeout to answer.
-        let has_answer_time_elapsed = stall >= QUORUM_RESUME_DELAY.min(2 * view.stall_timeout);
-        require(self.has_quorum(view.validators, has_answer_time_elapsed), WaitReason::NoQuorum)?;
+        // Even in a later stall, the running validators get one stall timeout to respond.
+        let has_response_time_elapsed = stall >= QUORUM_RESUME_DELAY.min(2 * view.stall_timeout);
+        require(self.has_quorum(view.validators, has_response_time_elapsed), WaitReason::NoQuorum)?;
         require(now >= self.reconnect_deadline, WaitReason::Reconnecting)?;
         let is_peer_wait_over =
-            has_answer_time_elapsed && self.peer_wait.total_duration >= MAX_PEER_WAIT;
+            has_response_time_elapsed && self.peer_wait.total_duration >= MAX_PEER_WAIT;
         let is_peer_pending = view.connected_peers.iter().any(|peer| self.is_pending(peer, now));
         require(is_peer_wait_over || !is_peer_pending, WaitReason::PeerPending)?;
         require(view.has_reached_floor, WaitReason::BelowFloor)?;
@@ -213,17 +220,17 @@ impl ResumeMachine {
         )
     }
 
-    fn has_quorum(&self, validators: StakeTotals, has_answer_time_elapsed: bool) -> bool {
-        let answers = (self.iter_answers(RecordState::Present))
-            .chain(self.iter_answers(RecordState::BeforeBoundary));
-        let stake: u128 = answers.map(|answer| answer.stake).sum();
+    fn has_quorum(&self, validators: StakeTotals, has_response_time_elapsed: bool) -> bool {
+        let responses = (self.iter_responses(RecordState::Present))
+            .chain(self.iter_responses(RecordState::BeforeBoundary));
+        let stake: u128 = responses.map(|response| response.stake).sum();
         let total_stall_duration = self.past_stall_duration + self.interval.stall_duration;
-        let has_waited = has_answer_time_elapsed
+        let has_waited = has_response_time_elapsed
             && (self.freshness == Freshness::Witnessed
                 || total_stall_duration >= QUORUM_RESUME_DELAY);
-        let have_all_answered = self.interval.answers.len() == validators.member_count;
+        let have_all_responded = self.interval.responses.len() == validators.member_count;
         stake * 100 >= validators.total_stake * PROMPT_RESUME_PERCENT
-            || ((has_waited || have_all_answered) && stake >= validators.quorum_stake)
+            || ((has_waited || have_all_responded) && stake >= validators.quorum_stake)
     }
 
     fn is_pending(&self, peer: &PublicKey, now: Duration) -> bool {
@@ -240,13 +247,13 @@ impl ResumeMachine {
     /// that block with intact disks. Byzantine members can add less than another 1/3, which must not
     /// stop a quorum in which a member has the block.
     fn has_lost_boundary_votes(&self, previous_validators: StakeTotals) -> bool {
-        let answers = self.iter_answers(RecordState::BeforeBoundary);
+        let responses = self.iter_responses(RecordState::BeforeBoundary);
         let stakes: BTreeMap<_, _> =
-            answers.filter_map(|answer| answer.previous_membership).collect();
+            responses.filter_map(|response| response.previous_membership).collect();
         let stake: u128 = stakes.values().sum();
         let StakeTotals { total_stake, quorum_stake, .. } = previous_validators;
         stake >= quorum_stake
             || (total_stake - stake < quorum_stake
-                && self.iter_answers(RecordState::Present).next().is_none())
+                && self.iter_responses(RecordState::Present).next().is_none())
     }
 }

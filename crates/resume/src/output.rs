@@ -20,11 +20,11 @@ pub enum WaitReason {
     NoRecord,
     /// The record has no witness, and the operator has not confirmed it.
     Unconfirmed,
-    /// Too little stake has answered with a current record.
+    /// Too little stake has responded with a current record.
     NoQuorum,
     /// Running peers have not had the time to connect since the start.
     Reconnecting,
-    /// A connected peer has yet to answer, or to prove its report.
+    /// A connected peer has yet to respond, or to prove its report.
     PeerPending,
     /// A signed checkpoint or handoff is above the node's certified blocks.
     BelowFloor,

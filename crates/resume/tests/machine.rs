@@ -5,7 +5,7 @@ use std::time::Duration;
 use handoff_resume::Freshness::{Confirmed, Unknown, Witnessed};
 use handoff_resume::RecordState::{BeforeBoundary, Missing, Present, Unconfirmed};
 use handoff_resume::{
-    Answer, Freshness, Input, LocalView, Output, RecordState, ResumeMachine, StakeTotals,
+    Freshness, Input, LocalView, Output, RecordState, Response, ResumeMachine, StakeTotals,
     WaitReason,
 };
 use handoff_types::{Epoch, PublicKey, Round, ValidatorIndex};
@@ -14,7 +14,7 @@ const TOTALS: StakeTotals = StakeTotals { member_count: 10, total_stake: 10, quo
 const OBSERVER: PublicKey = PublicKey([200; 32]);
 const VIEW: LocalView = LocalView {
     stall_timeout: Duration::from_secs(1),
-    own_answer: Some(build_answer(0, Present)),
+    own_response: Some(build_response(0, Present)),
     validators: TOTALS,
     previous_validators: TOTALS,
     connected_peers: &[],
@@ -22,21 +22,21 @@ const VIEW: LocalView = LocalView {
 };
 const OBSERVED_VIEW: LocalView = LocalView { connected_peers: &[OBSERVER], ..VIEW };
 
-const fn build_answer(index: ValidatorIndex, record_state: RecordState) -> Answer {
-    Answer { index, stake: 1, previous_membership: Some((index, 1)), record_state }
+const fn build_response(index: ValidatorIndex, record_state: RecordState) -> Response {
+    Response { index, stake: 1, previous_membership: Some((index, 1)), record_state }
 }
 
 /// A time in milliseconds is the first field of each step.
 enum Step<'a> {
     Apply(u64, Input<'a>),
-    /// The members in this range answer.
-    Answers(u64, std::ops::Range<ValidatorIndex>, RecordState),
+    /// The members in this range respond.
+    Responses(u64, std::ops::Range<ValidatorIndex>, RecordState),
     ExpectWait(u64, LocalView<'a>, WaitReason),
     ExpectResume(u64, LocalView<'a>),
     /// The observer is connected, and the challenge goes to these peers.
     ExpectChallenge(u64, &'a [PublicKey], Option<&'a [PublicKey]>),
 }
-use Step::{Answers, Apply, ExpectChallenge, ExpectResume, ExpectWait};
+use Step::{Apply, ExpectChallenge, ExpectResume, ExpectWait, Responses};
 
 #[track_caller]
 fn run_steps(freshness: Freshness, steps: &[Step]) -> ResumeMachine {
@@ -44,9 +44,9 @@ fn run_steps(freshness: Freshness, steps: &[Step]) -> ResumeMachine {
     for (step_index, step) in steps.iter().enumerate() {
         let (time_ms, inputs, expected) = match step {
             Apply(time_ms, input) => (time_ms, vec![*input], None),
-            Answers(time_ms, indices, state) => {
-                let answers = indices.clone().map(|index| build_answer(index, *state));
-                (time_ms, answers.map(Input::Answer).collect(), None)
+            Responses(time_ms, indices, state) => {
+                let responses = indices.clone().map(|index| build_response(index, *state));
+                (time_ms, responses.map(Input::Response).collect(), None)
             }
             ExpectWait(time_ms, view, reason) => {
                 (time_ms, vec![Input::Poll(*view)], Some(Output::Wait(*reason)))
@@ -68,7 +68,7 @@ fn run_steps(freshness: Freshness, steps: &[Step]) -> ResumeMachine {
 }
 
 #[test]
-fn the_first_resumption_time_depends_on_the_freshness_and_the_answers() {
+fn the_first_resumption_time_depends_on_the_freshness_and_the_responses() {
     let cases = [
         (Witnessed, 7, None, Some(3_500)),
         (Witnessed, 6, None, None),
@@ -81,8 +81,8 @@ fn the_first_resumption_time_depends_on_the_freshness_and_the_answers() {
         (Unknown, 10, None, None),
     ];
     for case @ (freshness, present_count, other_state, expected_ms) in cases {
-        let mut steps = vec![Answers(0, 1..present_count, Present)];
-        steps.extend(other_state.map(|state| Answers(0, present_count..10, state)));
+        let mut steps = vec![Responses(0, 1..present_count, Present)];
+        steps.extend(other_state.map(|state| Responses(0, present_count..10, state)));
         let mut machine = run_steps(freshness, &steps);
         let actual_ms = (0..200_000).step_by(100).find(|time_ms| {
             machine.apply_input(Input::Poll(VIEW), Duration::from_millis(*time_ms))
@@ -97,11 +97,11 @@ fn a_record_without_a_witness_resumes_only_after_its_confirmation() {
     let machine = run_steps(
         Unknown,
         &[
-            Answers(0, 1..10, Present),
+            Responses(0, 1..10, Present),
             ExpectWait(999, VIEW, WaitReason::NotStalled),
             ExpectWait(60_000, VIEW, WaitReason::Unconfirmed),
             Apply(60_000, Input::Confirm),
-            ExpectWait(60_000, LocalView { own_answer: None, ..VIEW }, WaitReason::NoRecord),
+            ExpectWait(60_000, LocalView { own_response: None, ..VIEW }, WaitReason::NoRecord),
             ExpectResume(60_000, VIEW),
         ],
     );
@@ -109,7 +109,7 @@ fn a_record_without_a_witness_resumes_only_after_its_confirmation() {
 }
 
 #[test]
-fn the_answer_is_unconfirmed_until_an_input_shows_the_record_to_be_current() {
+fn the_response_is_unconfirmed_until_an_input_shows_the_record_to_be_current() {
     for (input, freshness, expected) in [
         (Input::StateReplaced, Unknown, [Missing, Unconfirmed, Unconfirmed]),
         (Input::Confirm, Confirmed, [Missing, Present, BeforeBoundary]),
@@ -126,12 +126,12 @@ fn the_answer_is_unconfirmed_until_an_input_shows_the_record_to_be_current() {
 #[test]
 fn only_a_launch_skips_the_reconnect_delay() {
     let start = |is_launch| Apply(500, Input::Start { is_launch });
-    run_steps(Witnessed, &[start(true), Answers(500, 1..10, Present), ExpectResume(1_500, VIEW)]);
+    run_steps(Witnessed, &[start(true), Responses(500, 1..10, Present), ExpectResume(1_500, VIEW)]);
     run_steps(
         Witnessed,
         &[
             start(false),
-            Answers(500, 1..10, Present),
+            Responses(500, 1..10, Present),
             ExpectWait(3_999, VIEW, WaitReason::Reconnecting),
             ExpectResume(4_000, VIEW),
         ],
@@ -139,7 +139,7 @@ fn only_a_launch_skips_the_reconnect_delay() {
 }
 
 #[test]
-fn only_the_commit_of_a_newly_certified_block_discards_the_answers() {
+fn only_the_commit_of_a_newly_certified_block_discards_the_responses() {
     for (input, is_discarded) in [
         (Input::Commit(Epoch(1), Round(5)), false),
         (Input::Commit(Epoch(1), Round(6)), true),
@@ -153,7 +153,7 @@ fn only_the_commit_of_a_newly_certified_block_discards_the_answers() {
         let steps = [
             Apply(1_000, Input::Stall(Epoch(1), Round(5))),
             Apply(2_000, Input::Stall(Epoch(1), Round(9))),
-            Answers(2_000, 1..10, Present),
+            Responses(2_000, 1..10, Present),
             Apply(5_000, input),
             last_step,
         ];
@@ -168,7 +168,7 @@ fn earlier_stalls_count_toward_the_quorum_delay() {
         &[
             ExpectWait(29_000, VIEW, WaitReason::NoQuorum),
             Apply(29_000, Input::Commit(Epoch(0), Round(1))),
-            Answers(30_000, 1..7, Present),
+            Responses(30_000, 1..7, Present),
             ExpectWait(30_999, VIEW, WaitReason::NoQuorum),
             ExpectResume(31_000, VIEW),
         ],
@@ -176,14 +176,14 @@ fn earlier_stalls_count_toward_the_quorum_delay() {
 }
 
 #[test]
-fn a_challenge_goes_to_each_peer_whose_answer_can_change() {
+fn a_challenge_goes_to_each_peer_whose_response_can_change() {
     let members = [0, 1, 2, 3].map(|byte| PublicKey([byte; 32]));
     run_steps(
         Witnessed,
         &[
-            Answers(0, 0..1, Present),
-            Answers(0, 1..2, Missing),
-            Answers(0, 2..3, Unconfirmed),
+            Responses(0, 0..1, Present),
+            Responses(0, 1..2, Missing),
+            Responses(0, 2..3, Unconfirmed),
             ExpectChallenge(1_000, &members, Some(&[members[2], members[3], OBSERVER])),
             ExpectChallenge(1_399, &members, None),
             Apply(1_399, Input::PeerReport { peer: OBSERVER, is_ahead: false }),
@@ -201,7 +201,7 @@ fn a_connected_peer_delays_the_resumption_until_its_deadline() {
         (vec![report(6_000, true), report(20_000, true)], 36_000),
     ] {
         let mut steps =
-            vec![Answers(0, 1..10, Present), ExpectChallenge(5_000, &[], Some(&[OBSERVER]))];
+            vec![Responses(0, 1..10, Present), ExpectChallenge(5_000, &[], Some(&[OBSERVER]))];
         steps.extend(reports);
         steps.push(ExpectWait(expected_ms - 1, OBSERVED_VIEW, WaitReason::PeerPending));
         steps.push(ExpectResume(expected_ms, OBSERVED_VIEW));
@@ -214,7 +214,7 @@ fn peers_without_a_challenge_delay_the_resumption_by_35_s_in_total() {
     run_steps(
         Witnessed,
         &[
-            Answers(0, 1..10, Present),
+            Responses(0, 1..10, Present),
             ExpectWait(5_000, OBSERVED_VIEW, WaitReason::PeerPending),
             ExpectWait(39_999, OBSERVED_VIEW, WaitReason::PeerPending),
             ExpectResume(40_000, OBSERVED_VIEW),
@@ -225,14 +225,15 @@ fn peers_without_a_challenge_delay_the_resumption_by_35_s_in_total() {
 #[test]
 fn evidence_of_a_later_history_overrides_a_witness_and_a_confirmation() {
     let below_floor = LocalView { has_reached_floor: false, ..VIEW };
-    let before_boundary = LocalView { own_answer: Some(build_answer(0, BeforeBoundary)), ..VIEW };
+    let before_boundary =
+        LocalView { own_response: Some(build_response(0, BeforeBoundary)), ..VIEW };
     for freshness in [Confirmed, Witnessed] {
         run_steps(
             freshness,
             &[
-                Answers(0, 1..10, Present),
+                Responses(0, 1..10, Present),
                 ExpectWait(100_000, below_floor, WaitReason::BelowFloor),
-                Answers(100_000, 1..7, BeforeBoundary),
+                Responses(100_000, 1..7, BeforeBoundary),
                 ExpectWait(100_000, before_boundary, WaitReason::LostBoundaryVotes),
                 ExpectResume(100_000, VIEW),
             ],

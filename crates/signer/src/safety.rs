@@ -386,7 +386,7 @@ impl SafetyRules {
         Some(Reservation { sync_id: 0, ..reservation })
     }
 
-    /// Whether the record is durable and a remote signer, if there is one, has answered or failed.
+    /// Whether the record is durable and a remote signer, if there is one, has responded or failed.
     pub fn is_releasable(&self, reservation: &Reservation) -> bool {
         (reservation.sync_id <= self.completed_sync_id || planted_bug!("vote-before-sync"))
             && reservation.remote_vote.as_ref().is_none_or(|vote| vote.get().is_some())

@@ -32,7 +32,7 @@ pub enum VoteRequest {
     },
 }
 
-/// How a remote signer answered a [`VoteRequest`].
+/// How a remote signer responded to a [`VoteRequest`].
 #[derive(Clone, Debug)]
 pub enum VoteOutcome {
     Signed(ConsensusSignature),
@@ -42,7 +42,7 @@ pub enum VoteOutcome {
     NotSigned,
 }
 
-/// The cell is empty until the answer arrives or the request fails.
+/// The cell is empty until the response arrives or the request fails.
 pub type PendingVote = Arc<OnceLock<VoteOutcome>>;
 
 /// A consensus key in another process, which applies the safety rules to a record of its own.

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Enables each bug of bugs.txt in the simulator, and prints a seed that fails only with that bug.
 #
-# It first tries the bug's recorded seeds, newest first. A change to the protocol changes what a seed does,
+# The script first tries the bug's recorded seeds, newest first. A change to the protocol changes what a seed does,
 # so it then searches the seeds of the same parity from the lowest. Exits with 1 if a bug is not detected,
 # or if a seed also fails without its bug.
 # target/planted-bugs/bugs.txt receives the table with the new seeds. Copy it over bugs.txt to record them.

@@ -23,7 +23,7 @@ pub const MAX_PEER_WORK_PER_SECOND: WorkLimit =
 pub const MAX_REPLICA_STEP_WORK: WorkLimit = WorkLimit { signature_count: 1000, pairing_count: 80 };
 /// Apart from their blocks, the honest peers of a campaign's network cost a node less than this.
 const HONEST_WORK_PER_SECOND: WorkLimit = WorkLimit { signature_count: 1000, pairing_count: 200 };
-/// What a node may keep once the adversaries have stopped. It has room for recent full blocks.
+/// What a node may keep once the adversaries have stopped. It has capacity for recent full blocks.
 const MAX_RESIDUAL_BYTES: usize = 32 << 20;
 
 const START_TIMEOUT: Duration = Duration::from_secs(30);
@@ -129,7 +129,7 @@ impl Simulation {
         Ok(())
     }
 
-    /// Requires that the clients of the honest nodes get their answers in time and at a bounded cost.
+    /// Requires that the clients of the honest nodes get their responses in time and at a bounded cost.
     /// If the network `is_settled`, no term may time out unless an adversary has led.
     pub(crate) fn check_bounds(
         &mut self,

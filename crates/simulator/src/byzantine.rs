@@ -54,8 +54,8 @@ pub enum Misbehavior {
     StepForger,
     /// Proposes on old certificates, and hides its highest one in timeouts.
     Forker,
-    /// Claims to be far ahead and to be stalled, and answers catch-up requests with altered data
-    /// or with the answers to earlier ones.
+    /// Claims to be far ahead and to be stalled, and responds to catch-up requests with altered data
+    /// or with the responses to earlier ones.
     InvalidResponder,
     /// Sends a message to only some of its recipients.
     Withholder,

@@ -101,7 +101,7 @@ impl RecentMessages {
 
 impl Simulation {
     /// Hands `bytes` to `node` at once, from a peer that is no node of the simulation.
-    pub fn inject_from_stranger(
+    pub fn inject_from_unstaked_peer(
         &mut self,
         identity: PublicKey,
         node: NodeIndex,
@@ -136,7 +136,7 @@ impl Simulation {
                         self.transmit_bytes(sender, victim, *channel, bytes, Duration::ZERO);
                     }
                     FloodSource::Strangers => {
-                        self.inject_from_stranger(identity, victim, *channel, bytes.clone());
+                        self.inject_from_unstaked_peer(identity, victim, *channel, bytes.clone());
                     }
                 }
             }
@@ -271,7 +271,7 @@ impl Simulation {
     }
 
     fn forge_full_proposal(&mut self, source: FloodSource, mut header: Header) -> Message {
-        // The whole message has 2 MiB, so that a few of them leave no room in a buffer.
+        // The whole message has 2 MiB, so that a few of them leave no capacity in a buffer.
         let envelope_bytes =
             get_encoded_size(&create_proposal_message(header.clone(), Default::default()));
         let free_bytes = MAX_PAYLOAD_BYTES - envelope_bytes;

@@ -1,7 +1,7 @@
 //! Clients whose transactions stop being valid while they are pending.
 //!
 //! Each one has a new account with a small balance. It sends several nodes more than that balance
-//! pays for, with expiries near both ends of the valid range, and waits for no answer.
+//! pays for, with expiries near both ends of the valid range, and waits for no response.
 
 use handoff_crypto::SigningKey;
 use handoff_types::{Action, Amount, Nonce, TransactionBody, TransactionId};

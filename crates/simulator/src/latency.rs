@@ -88,8 +88,8 @@ pub(crate) struct Probes {
     transfers: BTreeMap<TransactionId, PendingTransfer>,
     /// The time of each read, by node and read id.
     reads: BTreeMap<(NodeIndex, u64), Duration>,
-    /// From the submission to the answer of each transfer, in the order of the answers.
-    pub answered_transfers: Vec<Range<Duration>>,
+    /// From the submission to the response of each transfer, in the order of the responses.
+    pub resolved_transfers: Vec<Range<Duration>>,
     read_latencies: Vec<Duration>,
     refusal_count: usize,
     last_commit_at: Duration,
@@ -115,7 +115,7 @@ impl Probes {
         };
         if matches!(resolution, Resolution::Committed { .. } | Resolution::Duplicate { .. }) {
             tracing::debug!(?now, node, latency = ?(now - transfer.sent_at), "a probe committed");
-            self.answered_transfers.push(transfer.sent_at..now);
+            self.resolved_transfers.push(transfer.sent_at..now);
             self.transfers.remove(&id);
         } else {
             self.refusal_count += 1;
@@ -124,8 +124,8 @@ impl Probes {
     }
 
     pub fn record_answer(&mut self, node: NodeIndex, last_read_id: u64, now: Duration) {
-        let answered = self.reads.extract_if((node, 0)..=(node, last_read_id), |_, _| true);
-        self.read_latencies.extend(answered.map(|(_, sent_at)| now - sent_at));
+        let completed = self.reads.extract_if((node, 0)..=(node, last_read_id), |_, _| true);
+        self.read_latencies.extend(completed.map(|(_, sent_at)| now - sent_at));
     }
 }
 
@@ -199,7 +199,7 @@ impl Simulation {
         }
     }
 
-    /// Sends no more probes, and requires that each one was answered within `max_latency`.
+    /// Sends no more probes, and requires that each one was served within `max_latency`.
     pub fn finish_probes(&mut self, max_latency: Duration) -> Result<LatencySummary, Violation> {
         self.probes.nodes.clear();
         self.run_while(max_latency, |simulation| {
@@ -209,9 +209,9 @@ impl Simulation {
         probes.record_commit(now);
         let (transfers, reads) =
             (std::mem::take(&mut probes.transfers), std::mem::take(&mut probes.reads));
-        let unanswered_count = transfers.len() + reads.len();
-        probes.answered_transfers.extend(transfers.values().map(|transfer| transfer.sent_at..now));
-        let latencies = probes.answered_transfers.iter().map(|span| span.end - span.start);
+        let outstanding_count = transfers.len() + reads.len();
+        probes.resolved_transfers.extend(transfers.values().map(|transfer| transfer.sent_at..now));
+        let latencies = probes.resolved_transfers.iter().map(|span| span.end - span.start);
         probes.read_latencies.extend(reads.values().map(|sent_at| now - *sent_at));
         let summary = LatencySummary {
             transfers: Percentiles::from_samples(latencies.collect()),
@@ -220,16 +220,16 @@ impl Simulation {
             refusal_count: probes.refusal_count,
         };
         require!(
-            unanswered_count == 0 && summary.transfers.max.max(summary.reads.max) <= max_latency,
+            outstanding_count == 0 && summary.transfers.max.max(summary.reads.max) <= max_latency,
             BoundedLatency,
-            "at {now:?}: expected every answer within {max_latency:?}, found {unanswered_count} \
-             unanswered; {summary}\n{}",
+            "at {now:?}: expected every response within {max_latency:?}, found {outstanding_count} \
+             unresolved; {summary}\n{}",
             self.describe_nodes()
         );
         Ok(summary)
     }
 
-    /// Probes `nodes` for `duration`, and requires each answer within `max_latency`.
+    /// Probes `nodes` for `duration`, and requires each response within `max_latency`.
     pub fn check_latency(
         &mut self,
         nodes: &[NodeIndex],

@@ -16,7 +16,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Simulation {
     /// Completes any upgrade and heals all faults, then requires that a handoff completes, that every transaction is resolved,
-    /// and that every honest node reaches the new epoch, answers a read and proves every entry.
+    /// and that every honest node reaches the new epoch, responds to a read and proves every entry.
     pub fn finish(&mut self) -> Result<Report, Violation> {
         self.complete_upgrade()?;
         self.heal_faults()?;

@@ -116,30 +116,33 @@ impl Content {
                 )
             }
             Self::Consensus(Message::Consensus(message)) => match message {
-                ConsensusMessage::Vote(it) => {
-                    format!("Vote {}", describe_target(it.kind, &it.target))
+                ConsensusMessage::Vote(vote) => {
+                    format!("Vote {}", describe_target(vote.kind, &vote.target))
                 }
-                ConsensusMessage::PartialAggregate(it) => {
+                ConsensusMessage::PartialAggregate(aggregate) => {
                     format!(
                         "Partial {} {:?}",
-                        describe_target(it.kind, &it.target),
-                        it.votes.signers
+                        describe_target(aggregate.kind, &aggregate.target),
+                        aggregate.votes.signers
                     )
                 }
-                ConsensusMessage::Certificate(it) => {
-                    format!("Certificate {}", describe_target(it.kind, it.get_target()))
+                ConsensusMessage::Certificate(certificate) => {
+                    format!(
+                        "Certificate {}",
+                        describe_target(certificate.kind, certificate.get_target())
+                    )
                 }
-                ConsensusMessage::Certificates(it) => {
+                ConsensusMessage::Certificates(set) => {
                     format!(
                         "Certificates {}",
-                        describe_target(it.highest.kind, it.highest.get_target())
+                        describe_target(set.highest.kind, set.highest.get_target())
                     )
                 }
-                ConsensusMessage::Timeout(it) => {
-                    let highest = &it.certificates.highest;
+                ConsensusMessage::Timeout(timeout) => {
+                    let highest = &timeout.certificates.highest;
                     format!(
                         "Timeout {}, {}",
-                        it.term,
+                        timeout.term,
                         describe_target(highest.kind, highest.get_target())
                     )
                 }
@@ -171,7 +174,7 @@ pub(crate) struct Endpoint {
     pub is_seed: bool,
     /// The node accepts connections from this time.
     pub started_at: Duration,
-    /// Its peers notice that it has stopped at this time.
+    /// The peers notice that the node has stopped at this time.
     pub stopped_at: Duration,
     pub versions: handoff_types::VersionRange,
     /// Sorted.

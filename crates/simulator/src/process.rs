@@ -84,7 +84,7 @@ pub struct Process {
     pub dkg_status: Option<handoff_dkg::DkgStatus>,
     pub sync_status: handoff_sync::SyncStatus,
     pub checkpoint: Option<Checkpoint>,
-    /// For each read, by id, the height that its answer must reach.
+    /// For each read, by id, the height that its response must reach.
     pub read_heights: Vec<Height>,
     pub answered_read_count: usize,
 }

@@ -190,12 +190,16 @@ impl SigningHistory {
                 return history.check_vote((vote.kind, vote.target), Carrier::Vote, checker);
             }
             ConsensusMessage::Timeout(timeout) => return history.check_timeout(timeout),
-            ConsensusMessage::PartialAggregate(it) => {
-                ((it.kind, it.target), &it.votes.signers, Carrier::PartialAggregate)
-            }
-            ConsensusMessage::Certificate(it) => {
-                ((it.kind, it.quorum.target), &it.quorum.votes.signers, Carrier::Certificate)
-            }
+            ConsensusMessage::PartialAggregate(aggregate) => (
+                (aggregate.kind, aggregate.target),
+                &aggregate.votes.signers,
+                Carrier::PartialAggregate,
+            ),
+            ConsensusMessage::Certificate(certificate) => (
+                (certificate.kind, certificate.quorum.target),
+                &certificate.quorum.votes.signers,
+                Carrier::Certificate,
+            ),
             _ => return Ok(()),
         };
         match own_index.is_some_and(|index| signers.contains(index)) {

@@ -197,7 +197,7 @@ pub fn run_study(
         takeover_count,
         locality_sizes,
         role_loads,
-        transfers: std::mem::take(&mut simulation.probes.answered_transfers),
+        transfers: std::mem::take(&mut simulation.probes.resolved_transfers),
         timeline,
         phases,
     };

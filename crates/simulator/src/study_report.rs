@@ -66,7 +66,7 @@ pub struct StudyReport {
     pub locality_sizes: Vec<usize>,
     /// One line for each role, with its CPU time and its messages before the freeze.
     pub(crate) role_loads: String,
-    /// From the submission to the answer of each transfer, in the order of the answers.
+    /// From the submission to the response of each transfer, in the order of the responses.
     pub(crate) transfers: Vec<Range<Duration>>,
     pub(crate) timeline: Timeline,
     pub(crate) phases: [Phase; 2],
@@ -108,7 +108,7 @@ impl StudyReport {
         p99s.into_iter().fold(self.compute_handoff_p99(), Duration::max)
     }
 
-    /// Returns the longest time between two consecutive answers.
+    /// Returns the longest time between two consecutive responses.
     pub fn find_longest_gap(&self) -> Range<Duration> {
         let gaps = self.transfers.array_windows().map(|[first, second]| first.end..second.end);
         gaps.max_by_key(|gap| gap.end - gap.start).unwrap_or_default()

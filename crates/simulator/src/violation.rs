@@ -22,7 +22,7 @@ pub enum Property {
     /// A node stops only if its disk fails.
     NoFatalError,
     Liveness,
-    /// On a good network, an honest node's transfers and reads are answered within a bound.
+    /// On a good network, an honest node's transfers and reads are served within a bound.
     BoundedLatency,
     /// A process retains at most [`crate::MAX_RETAINED_BYTES`].
     BoundedMemory,

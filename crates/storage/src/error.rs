@@ -78,12 +78,12 @@ impl StorageError {
     }
 }
 
-/// Why the history cannot answer.
+/// Why the history cannot serve a query.
 #[derive(Debug, thiserror::Error)]
 pub enum ReadError {
     #[error("position {position} is past the end of a log of {size} entries")]
     PastEnd { position: Position, size: u64 },
-    #[error("the answer requires position {position}, which this node has yet to backfill")]
+    #[error("the response requires position {position}, which this node has yet to backfill")]
     Gap { position: Position },
     #[error(
         "this node's account index does not cover position {position}: it is being built, or \

@@ -15,7 +15,7 @@ pub struct ValidatorRecord {
     pub account: AccountId,
     /// The keys by which the current, the frozen and the pending set name the validator.
     pub identity_keys: Vec<PublicKey>,
-    /// Its address in the pending set, unless it is leaving or another member has that address too.
+    /// The validator's address in the pending set, unless it is leaving or another member has that address too.
     /// This identifies the validator if the node misses a change of both the owner and the keys.
     pub address: Option<String>,
 }

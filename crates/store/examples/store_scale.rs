@@ -141,7 +141,7 @@ fn measure_queries(
         let log = StoredLog::new(node.stores.clone(), &node.storage, LogSettings::new(CHAIN_ID));
         let (entry, started_at) =
             (build_entry(START + randomness.sample_u64() % (size - START)), Instant::now());
-        assert!(run_query(&log, entry)?, "{label} gave a wrong answer");
+        assert!(run_query(&log, entry)?, "{label} gave a wrong result");
         times.push(started_at.elapsed());
     }
     times.sort();

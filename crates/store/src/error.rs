@@ -10,7 +10,7 @@ pub enum StoreError {
     Missing { store: String, name: String },
     #[error("the object {name} in the store {store} is altered or truncated")]
     Altered { store: String, name: String },
-    /// No store can answer: the subtree is incomplete, or this node lacks its root.
+    /// No store can serve the query: the subtree is incomplete, or this node lacks its root.
     #[error("this node has no trusted root for the subtree with position {position}")]
     Untrusted { position: u64 },
     #[error(

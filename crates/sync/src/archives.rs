@@ -22,7 +22,7 @@ const SMALL_ENTRY_BYTES: u64 = 512;
 /// One query reads at most this many entries, about 28 MB, for each second of the query interval.
 /// That exceeds the rate of backfill, so that pruning overtakes it.
 const MAX_VERIFIED_ENTRIES_PER_SECOND: u64 = 128 * BATCH_LENGTH;
-/// How long the verification of a batch also answers the queries of other peers.
+/// How long the verification of a batch also handles the queries of other peers.
 const VERIFICATION_LIFETIME: Duration = Duration::from_secs(3);
 
 pub struct DurableRanges {

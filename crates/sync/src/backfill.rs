@@ -345,7 +345,7 @@ impl Backfill {
         }
     }
 
-    /// Returns whether `page` answers `sent` and belongs to the log of `size` entries with `root`.
+    /// Returns whether `page` matches `sent` and belongs to the log of `size` entries with `root`.
     fn store_page(
         &mut self,
         (peer, sent): (&Peer, &SentRequest),

@@ -1,5 +1,5 @@
 //! Detecting a fork within one generation that began before this node's epoch, so that none of its
-//! offers verifies. A peer of an older generation answers no request of this check.
+//! offers verifies. A peer of an older generation responds to no request of this check.
 //!
 //! A validator whose offer is refused, or that is behind this node during a stall, is asked for its
 //! earlier handoffs. The first one that differs from this node's has the signature of a retired key,
@@ -20,7 +20,7 @@ use crate::server::HANDOFF_PAGE_LENGTH;
 use crate::synchronizer::LocalState;
 use crate::{CatchUpRequest, Request, Response};
 
-/// Each validator is checked at most once in this time, and its answer counts until then.
+/// Each validator is checked at most once in this time, and its response counts until then.
 const CHECK_LIFETIME: Duration = Duration::from_secs(30);
 
 struct PeerCheck {

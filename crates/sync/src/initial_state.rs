@@ -14,7 +14,7 @@ use crate::InitialStateOffer;
 
 pub(crate) struct InitialState {
     pub snapshot: Snapshot,
-    /// Its computation hashes the changed pages, which a running chain must not do during its handoff.
+    /// Computing `checkpoint` hashes the changed pages, which a running chain must not do during its handoff.
     checkpoint: OnceCell<Checkpoint>,
 }
 

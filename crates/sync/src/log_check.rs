@@ -28,7 +28,7 @@ pub struct LogCheck {
     /// The checkpoint's log.
     size: u64,
     root: Hash,
-    /// The peers that have answered without a valid page.
+    /// The peers that have responded without a valid page.
     refusals: BTreeSet<PublicKey>,
     downloaded_at: Option<Duration>,
     is_finished: bool,

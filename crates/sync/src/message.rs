@@ -50,7 +50,7 @@ pub struct ArchiveQuery {
     pub audited_positions: Range<u64>,
 }
 
-/// The answer of a node that never prunes.
+/// The response of a node that never prunes.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ArchiveReport {
     pub queried_at_ms: u64,
@@ -107,7 +107,7 @@ pub enum Request {
         subtree_count: u64,
     },
     /// Like an exact [`Request::LogPage`] that ends at position `end` at the latest, so that further
-    /// pages can be requested before it arrives. The only page that answers it is a [`Response::LogPage`].
+    /// pages can be requested before it arrives. The only page that matches it is a [`Response::LogPage`].
     LogRange {
         from: Position,
         end: u64,
@@ -115,7 +115,7 @@ pub enum Request {
     },
 }
 
-/// Where the sender stands. The receiver answers with whatever gets it to the head sooner.
+/// Where the sender stands. The receiver responds with whatever gets it to the head sooner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CatchUpRequest {
     pub height: Height,
@@ -127,7 +127,7 @@ pub struct CatchUpRequest {
     /// A receiver of an older generation may have a discarded history, so it offers nothing.
     pub generation_number: u64,
     /// A page of blocks ends at the last commit within this size, or else at the first. With 0, the
-    /// answer is [`Response::Busy`], which shows that no earlier response is still in transit.
+    /// response is [`Response::Busy`], which shows that no earlier response is still in transit.
     pub max_page_bytes: u32,
     /// The [`TrustedHash::state_hash`] of a sender whose trust has expired.
     pub state_hash: Option<Hash>,
@@ -189,7 +189,7 @@ impl Request {
         }
     }
 
-    /// The size of the largest message that can answer this request.
+    /// The size of the largest message that can match this request.
     pub(crate) fn get_max_response_bytes(&self) -> usize {
         match self {
             Self::LogPage { .. } | Self::LogRange { .. } => 2 * LOG_PAGE_BYTES,

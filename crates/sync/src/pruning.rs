@@ -64,13 +64,13 @@ struct Holder {
     queried_at: Duration,
 }
 
-/// A round of queries whose answers have not expired.
+/// A round of queries whose responses have not expired.
 struct SentQuery {
     query: ArchiveQuery,
     sent_at: Duration,
     /// What this node's files held at that time, including entries that a read error hid.
     held_ranges: Vec<Range<u64>>,
-    /// The recipients that have answered neither this query nor a later one.
+    /// The recipients that have responded neither to this query nor to a later one.
     pending_recipients: BTreeSet<PublicKey>,
 }
 
@@ -197,7 +197,7 @@ impl Pruner {
     }
 
     /// Asks for the validators' horizons while the log begins with a gap that is older than the
-    /// retained entries. Returns whether backfill must wait for their answers.
+    /// retained entries. Returns whether backfill must wait for their responses.
     pub fn query_horizons(&mut self, local: &LocalState, context: &mut Context) -> bool {
         let gap_end = self.history.get_size().min(self.find_first_held());
         // `target_position` lags while the snapshot that caused the gap is not yet durable.

@@ -68,8 +68,8 @@ pub struct SentRequest {
     pub response_bytes: usize,
     budget_key: BudgetKey,
     deadline: Duration,
-    /// Whether a page of blocks may still answer this request. A disconnection ends that, and so does
-    /// the response to a later request, since a peer answers in order.
+    /// Whether a page of blocks may still match this request. A disconnection ends that, and so does
+    /// the response to a later request, since a peer responds in order.
     is_page_pending: bool,
     pub sent_at: Duration,
 }
@@ -156,7 +156,7 @@ impl Requests {
         id
     }
 
-    /// Returns the response in `bytes` and removes the request that it answers.
+    /// Returns the response in `bytes` and removes the request that it matches.
     ///
     /// A response that this node did not request from `peer`, or that exceeds the size limit of its
     /// request, is discarded before it is decoded. Its request then times out, as it does after a

@@ -1,6 +1,6 @@
 //! Reading what the consensus of release 0.3.0 stored.
 //!
-//! Its rounds are those of term 0, in which no later release votes. Its certificates count as
+//! That release's rounds are those of term 0, in which no later release votes. Its certificates count as
 //! prepare certificates, so the first timeout certificate after an upgrade preserves every block
 //! that it committed. `docs/protocol/safety.md` has the argument.
 

@@ -8,7 +8,7 @@ use handoff_crypto::{Hash, Signature};
 
 use crate::{CertificateError, Domain, EpochState, Landmarks, ValidatorIndex, ValidatorSet};
 
-/// The round trip to a validator that did not answer, and the score of one without reports.
+/// The round trip to a validator that did not respond, and the score of one without reports.
 pub const UNKNOWN_ROUND_TRIP_MS: u16 = u16::MAX;
 
 /// One validator's signed round trips to each member of the current set.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Checkpoint, Hash, Lineage, encode};
 
-/// Its text is `STATEMENT_HASH` or `STATEMENT_HASH:STATE_HASH`.
+/// The text form is `STATEMENT_HASH` or `STATEMENT_HASH:STATE_HASH`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct TrustedHash {

@@ -41,7 +41,7 @@ pub enum VerifyError {
     InvalidInclusionProof { position: Position },
     #[error("the proof does not place the page's {entry_count} entries in the checkpoint's log")]
     InvalidMultiproof { entry_count: usize },
-    #[error("the page does not answer the request from position {from}: {cause}")]
+    #[error("the page does not match the request from position {from}: {cause}")]
     InvalidPage { from: Position, cause: String },
     #[error(
         "the proof does not show a balance of {balance} for account {account} in the checkpoint's state"

@@ -44,7 +44,7 @@ impl PageRequest {
 }
 
 impl TrustedState {
-    /// Verifies that the entries of `page` are in the log, and answer `request`. Their outcomes may
+    /// Verifies that the entries of `page` are in the log, and match `request`. Their outcomes may
     /// still be rejections.
     ///
     /// A page of the whole log has every entry below its `next_position`. A page of an account may

@@ -9,12 +9,12 @@ pub type ProvedItem = (Vec<u8>, Vec<Vec<Hash>>);
 
 /// These methods run on a snapshot, off the commit path. Each `key` is untrusted.
 pub trait Queries {
-    /// Answers `GET /v1/state/{key}`.
+    /// Handles `GET /v1/state/{key}`.
     fn query_state(&self, _key: &str) -> Option<String> {
         None
     }
 
-    /// Answers `GET /v1/state/{key}/proof` with the result of [`crate::StateMap::prove_key`] or of
+    /// Handles `GET /v1/state/{key}/proof` with the result of [`crate::StateMap::prove_key`] or of
     /// [`crate::MerkleVector::prove_item`] on the table.
     fn prove_state(&self, _key: &str) -> Option<ProvedItem> {
         None

@@ -209,7 +209,7 @@ async fn deposits_are_credited_and_withdrawals_are_paid_exactly_once() -> Result
     exchange.reconcile_books().await?;
     assert_eq!(exchange.sum_books().1, BTreeMap::from([("alice", 103), ("bob", 20)]));
 
-    // The exchange loses the answer, its first node dies, and it submits the stored file again.
+    // The exchange loses the response, its first node dies, and it submits the stored file again.
     exchange.sign_withdrawal("first", 200).await?;
     let commit = exchange.expect_success("submit first").await?;
     cluster.send_signal(&[0], Signal::KILL)?;

@@ -1,4 +1,4 @@
-//! What a stale, a pruning and a wiped node answer.
+//! The responses of a stale, a pruning and a wiped node.
 
 use std::time::Duration;
 
@@ -289,7 +289,7 @@ async fn changing_and_invalid_batches_do_not_hide_committed_transactions() -> Re
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_paused_node_answers_a_committed_batch_after_its_expiry() -> Result<()> {
+async fn a_paused_node_resolves_a_committed_batch_after_its_expiry() -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     let committed = Vec::from_iter((0..10).map(|nonce| sign_transfer(nonce, 1, 15_000)));
     assert!(cluster.client.submit_batch(&committed).await.iter().all(Result::is_ok));

@@ -70,7 +70,7 @@ async fn absent_joiner_is_refused_and_once_admitted_can_withdraw_or_be_dropped()
     let chain_name = crate::cluster::CHAIN_NAME;
     let proof = serde_json::json!({ "chain_name": chain_name, "account": account, "keys": keys });
     std::fs::write(path.join("keys.json"), proof.to_string())?;
-    // This listener belongs to the test, and never answers.
+    // This listener belongs to the test, and never responds.
     let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
     let options = format!("--owner-key owner.key --node {}", cluster.get_node(1).get_url());
     let join = format!(

@@ -27,7 +27,7 @@ pub async fn wait_for_status(
     })
     .await
     .with_context(|| format!("{status:#?}"))?;
-    status.context("the node has answered")
+    status.context("the node has responded")
 }
 
 pub fn has_warning(status: &Status, text: &str) -> bool {

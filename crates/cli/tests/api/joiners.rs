@@ -22,7 +22,7 @@ async fn a_validator_with_an_empty_disk_and_no_balances_file_votes_again() -> Re
         .write(&path, WriteMode::Replace)?;
     run_command(&local.directory, "config check", 0).await?;
 
-    // Without a peer, it has no state about which it could answer.
+    // Without a peer, it has no state about which it could respond.
     cluster.send_signal(&[1, 2, 3], rustix::process::Signal::STOP)?;
     local.start_process().await?;
     wait_until(async || node.get_status().await.is_ok()).await?;

@@ -145,7 +145,7 @@ async fn the_trusted_hash_does_not_come_from_a_stale_first_node() -> Result<()> 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn no_other_node_answers_for_the_state_of_the_first() -> Result<()> {
+async fn no_other_node_responds_for_the_state_of_the_first() -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     cluster.commit_transfers(0..1).await?;
     let failing_url = start_static_routes(Vec::new()).await?;
@@ -169,7 +169,7 @@ async fn an_audit_leaves_a_node_that_fails_after_its_readiness_check() -> Result
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_paused_node_is_asked_again_if_no_other_has_the_answer() -> Result<()> {
+async fn a_paused_node_is_asked_again_if_no_other_has_the_response() -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     let commit = cluster.commit_transfers(0..1).await?[0].clone();
     let node = cluster.get_node(0);
@@ -268,7 +268,7 @@ async fn read_entries_from_another_chain() -> Result<Output> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_read_fails_if_only_nodes_of_another_chain_answer() {
+async fn a_read_fails_if_only_nodes_of_another_chain_respond() {
     let output = read_entries_from_another_chain().await.expect("the set-up succeeds");
     assert!(!output.status.success(), "the command prints the entries of another chain");
 }
@@ -280,7 +280,7 @@ async fn request_trusted_hash_from_stale_node() -> Result<Output> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn no_trusted_hash_is_printed_if_only_stale_nodes_answer() {
+async fn no_trusted_hash_is_printed_if_only_stale_nodes_respond() {
     let output = request_trusted_hash_from_stale_node().await.expect("the set-up succeeds");
     assert!(!output.status.success(), "the command prints the hash of an ended epoch");
 }
@@ -452,7 +452,7 @@ async fn read_from_unknown_chain() -> Result<Output> {
 
 /// The failing node stands for the intended chain.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_read_without_a_genesis_fails_if_only_nodes_of_another_chain_answer() {
+async fn a_read_without_a_genesis_fails_if_only_nodes_of_another_chain_respond() {
     let output = read_from_unknown_chain().await.expect("the set-up succeeds");
     assert!(!output.status.success(), "the command prints the entries of another chain");
     assert!(String::from_utf8_lossy(&output.stderr).contains("HANDOFF_GENESIS_HASH"), "{output:?}");

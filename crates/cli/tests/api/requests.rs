@@ -174,7 +174,7 @@ async fn an_undecodable_transaction_of_a_binary_batch_does_not_affect_the_others
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn long_polls_past_the_limit_are_refused_and_the_others_are_answered() -> Result<()> {
+async fn long_polls_past_the_limit_are_refused_and_the_others_are_served() -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     let node = NodeClient::with_protocol(cluster.get_node(0).get_url(), Protocol::Http2)?;
     let poll_log = |node: NodeClient| async move {

@@ -106,7 +106,7 @@ async fn entries_that_every_peer_has_pruned_are_reported_as_a_permanent_gap() ->
     let error = archive.get_entry(Position(589)).await.err().context("the entry exists")?;
     assert_eq!(error.get_code(), Some(ErrorCode::Pruned));
     assert!(error.to_string().contains("permanent gap"), "{error}");
-    // Its expiry allows a position in the gap.
+    // The id's expiry allows a position in the gap.
     let id = sign_transfer(0, 1, 60_000).body.compute_id(&cluster.local.network.chain_id);
     let result = retry_request(async || archive.get_transaction(&id).await).await;
     assert_eq!(get_error_code(result), Some(ErrorCode::Pruned));
@@ -297,7 +297,7 @@ async fn a_node_with_a_full_disk_names_the_trusted_hash_of_its_offer() -> Result
     wait_for_status(cluster.get_node(0), |status| status.log_size == 300).await?;
     wait_for_next_snapshot(local).await?;
     stop_node(local).await?;
-    // No archive answers at the stopped node's own address.
+    // No archive responds at the stopped node's own address.
     let (_, warning) = run_full_disk_pruning(local, Some(vec![local.node.peer_address.clone()]))?;
     let warning = warning.context("pruning is not suspended")?;
     let (_, description) = warning.split_once("snapshot of epoch ").context(warning.clone())?;

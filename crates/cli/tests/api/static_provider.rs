@@ -29,7 +29,7 @@ async fn send_response(stream: TcpStream, routes: Vec<(&str, String)>) -> Result
     Ok(stream.write_all(response.as_bytes()).await?)
 }
 
-/// Returns the URL of a server that answers `path` with `value`, and every other path with `stale`.
+/// Returns the URL of a server that responds to `path` with `value`, and to every other path with `stale`.
 pub async fn start_static_provider(
     path: &'static str,
     value: &impl serde::Serialize,

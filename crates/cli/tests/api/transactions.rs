@@ -136,7 +136,7 @@ async fn the_log_stream_resumes_on_any_node_without_gaps() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_node_answers_pending_only_after_an_admission_and_a_barrier() -> Result<()> {
+async fn a_node_responds_with_pending_only_after_an_admission_and_a_barrier() -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     let (node, key) = (cluster.get_node(0), SigningKey::from_seed(&[1; 32]));
     let transfer = sign_transfer(0, 1, 200_000);
@@ -153,7 +153,7 @@ async fn a_node_answers_pending_only_after_an_admission_and_a_barrier() -> Resul
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_node_answers_pruned_for_an_id_only_after_a_barrier() -> Result<()> {
+async fn a_node_responds_with_pruned_for_an_id_only_after_a_barrier() -> Result<()> {
     let enable_pruning = |config: &mut Config| {
         (config.retained_log_entries, config.limits.snapshot_interval) = (Some(10), 100);
     };

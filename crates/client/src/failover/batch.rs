@@ -32,7 +32,7 @@ const TRANSACTIONS_PER_PERMIT: usize = 8;
 /// The progress of one transaction of a batch.
 struct Slot<'a> {
     transaction: &'a Transaction,
-    /// Its index among all transactions of the call.
+    /// The transaction's index among all transactions of the call.
     index: usize,
     refusals: Refusals,
     result: Option<Result<Commit, SubmitError>>,
@@ -86,7 +86,7 @@ async fn send_attempt(
             }
         }
     };
-    // The request's own timeout still bounds the wait at a node that answers only other requests.
+    // The request's own timeout still bounds the wait at a node that responds to only other requests.
     let client = node.client.with_timeout(timeout.max(DEFAULT_TIMEOUT));
     tokio::select! {
         result = client.submit_encoded_batch(body, transaction_count) => result,

@@ -1,7 +1,7 @@
 //! What a client has learned of one node's health.
 //!
 //! A node has *failed* while it is silent (see [`super::detector`]) or suspect. It becomes suspect by
-//! an error, or by not answering while other nodes do. A background task then probes `/health/ready`
+//! an error, or by not responding while other nodes do. A background task then probes `/health/ready`
 //! until that succeeds or the node leaves the pool.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};

@@ -1,7 +1,7 @@
-//! When to send a transaction to a second node while the first has not answered.
+//! When to send a transaction to a second node while the first has not responded.
 //!
 //! Heartbeats reveal a silent node. This policy covers a node that sends them but is cut off from its
-//! peers or censors, and one that offers none. A slow answer may also mean that the whole chain is
+//! peers or censors, and one that offers none. A slow response may also mean that the whole chain is
 //! slow, and then a hedge only adds load. So a late attempt is hedged once it is *overtaken*: an
 //! attempt that started later has been acknowledged. Other hedges are rate-limited.
 //!
@@ -17,7 +17,7 @@ use tokio::time::Instant;
 const INITIAL_DELAY: Duration = Duration::from_secs(1);
 const MIN_DELAY: Duration = Duration::from_millis(50);
 const MAX_DELAY: Duration = Duration::from_secs(3);
-/// Samples are spaced in time, so the burst of late answers after a stall counts only once.
+/// Samples are spaced in time, so the burst of late responses after a stall counts only once.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_SAMPLE_COUNT: usize = 4;
 const MAX_SAMPLE_COUNT: usize = 64;

@@ -2,14 +2,14 @@
 //!
 //! | The node | The client |
 //! | --- | --- |
-//! | Refuses the connection or answers 5xx | Suspects it and retries at once on another node |
-//! | Answers 429 | Retries after a backoff, within the node's retry budget (see [`window`]) |
+//! | Refuses the connection or responds with 5xx | Suspects it and retries at once on another node |
+//! | Responds with 429 | Retries after a backoff, within the node's retry budget (see [`window`]) |
 //! | Fails, and is the last one left | Retries after an exponential backoff with jitter |
 //! | Stops its heartbeats | Sends all of its open attempts to a live node too (see [`detector`]) |
 //! | Reports that it forwards much more slowly than most | Starts no attempt there while another node has capacity |
-//! | Does not answer | Keeps the attempt open and hedges on another node (see [`hedging`]) |
-//! | Answers `expired` | Returns [`SubmitError::Refused`] |
-//! | Answers another 4xx | Asks every other node (see [`refusals`]) |
+//! | Does not respond | Keeps the attempt open and hedges on another node (see [`hedging`]) |
+//! | Responds with `expired` | Returns [`SubmitError::Refused`] |
+//! | Responds with another 4xx | Asks every other node (see [`refusals`]) |
 //!
 //! A submission has at most [`MAX_CONCURRENT_ATTEMPTS`] requests in flight at nodes that send
 //! heartbeats. At most [`MAX_CALLS_IN_FLIGHT`] submissions for each node are active. The others wait
@@ -85,7 +85,7 @@ pub struct Attempt<'a> {
 pub enum AttemptResult<'a> {
     Committed(&'a Commit),
     Failed(&'a ClientError),
-    /// The submission ended before this request was answered.
+    /// The submission ended before this request was completed.
     Abandoned,
 }
 
@@ -374,7 +374,7 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
                 .filter(|node| node.has_capacity())
                 .or_else(|| pool.select_any(refusing_nodes)),
             Some(Request { node, started_at }) => {
-                // After a stall all answers arrive together, so a request must stay overtaken
+                // After a stall all responses arrive together, so a request must stay overtaken
                 // from one wake-up to the next.
                 let is_overtaken = hedging.is_overtaken(*started_at);
                 let was_overtaken = std::mem::replace(&mut self.was_overtaken, is_overtaken);

@@ -2,7 +2,7 @@
 //!
 //! Only a final refusal shows that a transaction can never take effect. After any other, such as
 //! `pruned` or `expiry_too_far`, it may have committed or may still, so every other node is asked.
-//! A node of another chain answers `invalid_transaction` too, so that is final only from every node.
+//! A node of another chain responds with `invalid_transaction` too, so that is final only from every node.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +21,7 @@ pub(super) struct Refusals {
     refusing_nodes: Vec<Arc<Node>>,
     /// The nodes that returned any error.
     failed_nodes: Vec<Arc<Node>>,
-    /// The nodes that answered `invalid_transaction`.
+    /// The nodes that responded with `invalid_transaction`.
     invalidating_nodes: Vec<Arc<Node>>,
     last_refusal: Option<ClientError>,
     last_retryable_error: Option<ClientError>,

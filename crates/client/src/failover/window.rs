@@ -1,4 +1,4 @@
-//! The retry budget: how many transactions may be in flight at a node that has answered `overloaded`.
+//! The retry budget: how many transactions may be in flight at a node that has responded with `overloaded`.
 //! This module performs no I/O.
 //!
 //! The window is unlimited until the first refusal. Each refused transaction then shrinks it by one,

@@ -11,7 +11,7 @@ use super::error::Result;
 use super::update::{Proof, UpdateResult};
 use crate::{NodeClient, get_unix_time_ms};
 
-/// A linked provider that answers its probes within this time always gets the full request timeout.
+/// A linked provider that responds to its probes within this time always gets the full request timeout.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -36,7 +36,7 @@ impl LightClient {
     }
 
     /// Waits for every provider, since a slow one may have a conflict or the only progress. Silent
-    /// ones are abandoned only after a majority has answered, and has proved that its chain is running.
+    /// ones are abandoned only after a majority has responded, and has proved that its chain is running.
     pub(super) async fn fetch_updates<'a, T: Proof, F: Future<Output = Result<T>>>(
         &self,
         unlinked_providers: &'a [NodeClient],

@@ -51,7 +51,7 @@ impl VerifiedPage {
     }
 }
 
-/// A page with the request that it must answer.
+/// A page with the request that it must match.
 struct PageProof {
     page: ProvedPage,
     request: PageRequest,

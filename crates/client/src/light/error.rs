@@ -97,7 +97,7 @@ pub(super) fn select_error(
         LightClientError::Verify(VerifyError::TrustExpired { .. }) => 6,
         LightClientError::Verify(_) => 5,
         LightClientError::Request(error) if error.get_code() == Some(ErrorCode::NotFound) => 4,
-        // This provider works, and may have the answer after its next checkpoint.
+        // This provider works, and may have the response after its next checkpoint.
         LightClientError::Request(error)
             if error.get_code() == Some(ErrorCode::HistoryUnavailable) =>
         {

@@ -1,6 +1,6 @@
 //! A light client: it fetches proofs from providers that it does not trust, and compares them.
 //!
-//! One provider that answers correctly is enough for progress. A provider that fails or sends an
+//! One provider that responds correctly is enough for progress. A provider that fails or sends an
 //! invalid proof is skipped. Two valid proofs that conflict stop the client, with evidence,
 //! unless one is of a history that a recovery has discarded.
 //! The client relies on a checkpoint only after a proof that it shares one log with the trusted one.

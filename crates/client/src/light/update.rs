@@ -24,7 +24,7 @@ pub(super) struct Update<'a> {
     pub is_fork: bool,
     /// The epoch that the provider's checkpoint names. It is unverified.
     pub claimed_epoch: Option<Epoch>,
-    /// The provider answered `not_found`, but its checkpoint did not verify.
+    /// The provider responded with `not_found`, but its checkpoint did not verify.
     pub is_not_found_discarded: bool,
 }
 

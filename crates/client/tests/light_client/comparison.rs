@@ -318,7 +318,7 @@ async fn an_update_fails_if_the_provider_of_a_trusted_fork_withholds_the_consist
 }
 
 #[tokio::test]
-async fn not_found_from_a_provider_of_another_chain_is_no_answer() {
+async fn not_found_from_a_provider_of_another_chain_is_inconclusive() {
     let (_, state, honest) = build_chain();
     let lacking = Proofs { lacks_account: true, ..honest };
     let other_state = TrustedState { chain_id: ChainId([7; 32]), ..state.clone() };
@@ -348,7 +348,7 @@ async fn a_discarded_not_found_does_not_override_that_of_a_valid_provider() {
 }
 
 #[tokio::test]
-async fn not_found_without_a_checkpoint_is_no_answer_and_hides_no_expiry() {
+async fn not_found_without_a_checkpoint_is_inconclusive_and_hides_no_expiry() {
     let (_, state, honest) = build_chain();
     let refusal =
         (StatusCode::TOO_MANY_REQUESTS, Json(ApiError::new(ErrorCode::Overloaded, "mock")));

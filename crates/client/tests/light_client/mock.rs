@@ -27,7 +27,7 @@ pub struct Proofs {
     pub checkpoint: SignedCheckpoint,
     /// `balance` is served for every account.
     pub balance: BalanceProofInfo,
-    /// The provider answers `not_found` in place of `balance`.
+    /// The provider responds with `not_found` in place of `balance`.
     pub lacks_account: bool,
     /// The proof is served for every pair of sizes.
     pub consistency_proof: Vec<Hash>,
@@ -224,7 +224,7 @@ pub async fn expect_conflict(client: &mut LightClient) -> Evidence {
     evidence
 }
 
-/// The provider answers `not_found` on every route that `router` lacks.
+/// The provider responds with `not_found` on every route that `router` lacks.
 pub async fn start_gateway(router: Router) -> NodeClient {
     let error = ApiError::new(ErrorCode::NotFound, "no such route");
     let router = router.fallback((StatusCode::NOT_FOUND, Json(error)));

@@ -1,4 +1,4 @@
-//! A mock node with a bounded queue, which answers `overloaded` beyond it.
+//! A mock node with a bounded queue, which responds with `overloaded` beyond it.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -42,7 +42,7 @@ pub enum Behavior {
     Hang,
     /// Sends nothing until the behavior changes.
     Pause,
-    /// Commits at once, and answers 404 to a request for heartbeats.
+    /// Commits at once, and responds with 404 to a request for heartbeats.
     HideHeartbeats,
 }
 
@@ -161,9 +161,9 @@ impl MockNode {
     }
 
     async fn send_response(&self, success: impl IntoResponse, nonce: Option<Nonce>) -> Response {
-        let is_answering =
+        let is_responding =
             |behavior: &Behavior| !matches!(behavior, Behavior::Hang | Behavior::Pause);
-        match self.wait_for_behavior(is_answering).await {
+        match self.wait_for_behavior(is_responding).await {
             Behavior::HideHeartbeats => success.into_response(),
             Behavior::Commit { latency } => {
                 // The transaction and the response are both delayed.

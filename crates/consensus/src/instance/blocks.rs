@@ -22,7 +22,7 @@ impl Consensus {
         self.core.add_payload(block_hash, payload)
     }
 
-    /// Answers [`crate::Effect::VerifyPayload`].
+    /// Responds to [`crate::Effect::VerifyPayload`].
     pub fn approve_payload(&mut self, block_hash: &Hash) {
         self.core.approve_payload(block_hash);
     }

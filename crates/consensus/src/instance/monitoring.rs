@@ -8,13 +8,13 @@ use handoff_types::{Certificate, Threshold, ValidatorIndex, VoteKind, VotingReco
 use super::Consensus;
 use crate::{Certificates, ConsensusMessage, RoundTrips};
 
-/// One ping in this many also goes to a validator whose answer is overdue.
+/// One ping in this many also goes to a validator whose response is overdue.
 const PING_RETRY_PERIOD: u64 = 10;
 /// One ping in this many also reads the round trip of every connection.
 const QUORUM_UPDATE_PERIOD: u64 = 5;
 
 impl Consensus {
-    /// Whether the validator has long left this node's pings unanswered, or says that it cannot sign.
+    /// Whether the validator has long left this node's pings without a response, or says that it cannot sign.
     pub fn is_silent(&self, index: ValidatorIndex, now: Duration) -> bool {
         self.health[index].is_silent(now)
     }
@@ -27,7 +27,7 @@ impl Consensus {
         validators.sum_stake(indices) >= validators.get_required_stake(Threshold::TwoThirds)
     }
 
-    /// Selects the connected validators with an overdue answer in turn, since the rotation seldom
+    /// Selects the connected validators with an overdue response in turn, since the rotation seldom
     /// reaches one with little stake.
     fn select_retried_peer(
         &self,

@@ -16,7 +16,7 @@ const SAMPLE_COUNT: usize = 8;
 pub(crate) struct Resignation {
     /// This node's delay at each of the last pongs, and the delay that the pong reported. Newest first.
     samples: [(Duration, Duration); SAMPLE_COUNT],
-    /// How long the payload actor took to answer this leader's last request, or to verify a stream.
+    /// How long the payload actor took to respond to this leader's last request, or to verify a stream.
     pub build_delay: Duration,
     /// The delay in the last proposal of another leader.
     previous_leader_delay: Duration,

@@ -154,7 +154,7 @@ impl OrderingCore {
         height.0 <= base.0 + self.context.tuning.tree_limit.block_count as u64 / 2
     }
 
-    /// Certified blocks have room for one more window than the others.
+    /// Certified blocks have capacity for one more window than the others.
     fn get_max_tree_bytes(&self, is_certified: bool) -> usize {
         let tuning = &self.context.tuning;
         tuning.tree_limit.payload_bytes
@@ -177,7 +177,7 @@ impl OrderingCore {
         Ok(self.tree.insert_payload(block_hash, payload.clone(), max_bytes).then_some(block))
     }
 
-    /// Answers [`crate::Effect::VerifyPayload`].
+    /// Responds to [`crate::Effect::VerifyPayload`].
     pub(crate) fn approve_payload(&mut self, block_hash: &Hash) {
         if let Some(node) = self.tree.get_node_mut(block_hash) {
             node.verification = node.verification.max(Verification::Approved);
@@ -224,7 +224,7 @@ impl OrderingCore {
                 }
             }
         }
-        // Its descendants would be discarded too, and fetching them slows the catch-up.
+        // A discarded block's descendants would be discarded too, and fetching them slows the catch-up.
         if let Some((round, height)) = self.discarded_block
             && !self.is_within_reach(height)
             && !self.has_all_commits()

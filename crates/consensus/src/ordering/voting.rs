@@ -33,7 +33,7 @@ struct ReservedVote {
     kind: VoteKind,
     target: VoteTarget,
     reservation: Reservation,
-    /// `waiting_since` is `None` once the record is durable and the signer has answered.
+    /// `waiting_since` is `None` once the record is durable and the signer has responded.
     waiting_since: Option<Duration>,
 }
 

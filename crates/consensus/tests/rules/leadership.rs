@@ -78,7 +78,7 @@ fn the_highest_timestamp_does_not_disturb_the_next_term() {
 }
 
 #[test]
-fn a_timeout_certificate_overrules_an_uncertified_handover() {
+fn a_timeout_certificate_supersedes_an_uncertified_handover() {
     let (mut committee, first) = (Committee::new(), build_block(None, build_round(1, 0)));
     assert!(committee.request_vote(&first, None));
     let mut last = build_block(Some(&first), Term(1).get_last_round());
@@ -91,7 +91,7 @@ fn a_timeout_certificate_overrules_an_uncertified_handover() {
 }
 
 #[test]
-fn a_timeout_certificate_overrules_two_uncertified_handovers() {
+fn a_timeout_certificate_supersedes_two_uncertified_handovers() {
     let (mut committee, mut parent) = (Committee::new(), None);
     for round in [Term(1), Term(2)]
         .into_iter()
@@ -181,7 +181,7 @@ fn a_chain_of_200_certified_blocks_without_a_commit_still_commits() {
 }
 
 #[test]
-fn a_leader_whose_handover_is_overruled_and_then_certified_continues_its_branch() {
+fn a_leader_whose_handover_is_superseded_and_then_certified_continues_its_branch() {
     let mut committee = start_successor(0);
     let propose_block = |committee: &mut Committee| {
         assert!(committee.node.get_proposal_slot(&committee.safety).is_some());

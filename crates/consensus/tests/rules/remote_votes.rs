@@ -12,7 +12,7 @@ use handoff_types::{Epoch, KeySession, Term, ValidatorIndex, ValidatorKeys, Vote
 
 use crate::committee::{Committee, QUORUM, build_block, build_domains, build_round};
 
-/// Queues the requests for votes, which the test answers.
+/// Queues the requests for votes, which the test handles.
 struct ScriptedSigner {
     keys: Arc<dyn Signer>,
     requests: Mutex<Vec<(VoteRequest, PendingVote)>>,
@@ -27,7 +27,7 @@ impl ScriptedSigner {
         signer
     }
 
-    /// Answers the newest request, and returns it.
+    /// Handles the newest request, and returns it.
     fn answer_request(&self, outcome: VoteOutcome) -> VoteRequest {
         let request = self.requests.lock().expect("no test panics with the lock").pop();
         let (request, vote) = request.expect("the node has sent a request");
@@ -109,7 +109,7 @@ fn a_vote_waits_for_the_signer_and_the_journal_and_covers_a_failed_one() {
     let request = signer
         .answer_request(VoteOutcome::Signed(signer.keys.expose_consensus_key().sign(&message)));
     assert!(
-        matches!(request, VoteRequest::Prepare(it) if it.path == [first.header, second.header])
+        matches!(request, VoteRequest::Prepare(prepare) if prepare.path == [first.header, second.header])
     );
     assert!(committee.poll_node().is_empty());
     assert_eq!(count_votes(&committee.run_node()), 1);

@@ -14,33 +14,34 @@ const OVERTAKEN_PROPOSAL_DELAY: Duration = Duration::from_millis(15);
 /// If every node asked the leader, its link would fill and make the next blocks overdue too. So a
 /// repeated request goes to it with a probability that gives it about this many, times the attempts.
 const LEADER_REQUEST_COUNT: usize = 8;
-/// The leader gets fewer requests for large blocks, whose answers would exceed this.
+/// The leader gets fewer requests for large blocks, whose responses would exceed this.
 const LEADER_REQUEST_BYTES: usize = 1 << 20;
 /// A node whose head is further behind the highest commit has one request for ancestors at a time.
 const MAX_LAG_ROUNDS: u64 = 16;
-/// The first wait for that request's answer, beyond a round trip. It doubles up to 2 s.
+/// The first wait for that request's response, beyond a round trip. It doubles up to 2 s.
 const MIN_ANCESTOR_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_ANCESTOR_TIMEOUT_DOUBLINGS: u32 = 3;
-/// An answer may have megabytes and the link may be full, so a node with one subscription sends no further
-/// request within this time of an unanswered one. The synchronizer covers a lost request.
+/// A response may have megabytes and the link may be full, so a node with one subscription sends no further
+/// request within this time of a pending one. The synchronizer covers a lost request.
 const FULL_LINK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The request for ancestors of a lagging node. Each new certificate names another missing block, so
-/// without this limit, overlapping answers could fill the node's link and keep it behind.
+/// without this limit, overlapping responses could fill the node's link and keep it behind.
 #[derive(Default)]
 struct AncestorFetch {
     hash: Hash,
     deadline: Duration,
-    /// The number of consecutive requests without an answer, including the outstanding one.
-    unanswered_count: u32,
+    /// The number of consecutive requests without a response, including the outstanding one.
+    outstanding_count: u32,
 }
 
 impl AncestorFetch {
-    /// An idle peer would answer at `expected_at`.
+    /// An idle peer would respond at `expected_at`.
     fn record_request(&mut self, hash: Hash, expected_at: Duration) {
-        let factor = 1 << self.unanswered_count.min(MAX_ANCESTOR_TIMEOUT_DOUBLINGS);
+        let factor = 1 << self.outstanding_count.min(MAX_ANCESTOR_TIMEOUT_DOUBLINGS);
         let deadline = expected_at + MIN_ANCESTOR_TIMEOUT * factor;
-        *self = Self { hash, deadline, unanswered_count: self.unanswered_count.saturating_add(1) };
+        *self =
+            Self { hash, deadline, outstanding_count: self.outstanding_count.saturating_add(1) };
     }
 }
 
@@ -57,7 +58,7 @@ pub(super) struct FetchContext<'a> {
 pub(super) struct BlockFetcher {
     schedule: Fetcher,
     ancestor_fetch: AncestorFetch,
-    /// The peer that has yet to answer the last request, and the deadline of that request.
+    /// The peer that has yet to respond to the last request, and the deadline of that request.
     outstanding_request: Option<(PublicKey, Duration)>,
 }
 
@@ -74,7 +75,7 @@ fn is_lagging(epochs: &LiveEpochs, last_commit_at: Option<Duration>, now: Durati
 }
 
 impl BlockFetcher {
-    /// `margin` is how long shards or an answer may take beyond the network's delay.
+    /// `margin` is how long shards or a response may take beyond the network's delay.
     pub fn new(margin: Duration) -> Self {
         let schedule = Fetcher::new(margin);
         Self { schedule, ancestor_fetch: AncestorFetch::default(), outstanding_request: None }
@@ -84,7 +85,7 @@ impl BlockFetcher {
         self.outstanding_request.take_if(|(peer, _)| sender.get_identities().contains(peer));
     }
 
-    /// An answer whose blocks are discarded does not count, since the next would be as useless.
+    /// A response whose blocks are discarded does not count, since the next would be as useless.
     pub fn record_stored_block(&mut self, hash: Hash) {
         if hash == self.ancestor_fetch.hash {
             self.ancestor_fetch = AncestorFetch::default();
@@ -129,7 +130,7 @@ impl BlockFetcher {
                 .expect("the hash is from the list");
             let is_limited = is_lagging && !block.has_header;
             let attempt_count =
-                if is_limited { self.ancestor_fetch.unanswered_count } else { attempt_count };
+                if is_limited { self.ancestor_fetch.outstanding_count } else { attempt_count };
             let validators = live.state.get_validators();
             let near_peers = near_validators.iter().filter(|peer| host.is_connected(peer));
             let near_peers: Vec<_> = near_peers.copied().collect();

@@ -10,7 +10,7 @@ use super::epochs::LiveEpochs;
 /// Committed blocks stay in memory, up to both limits, for peers that just missed them.
 const MAX_RECENT_BLOCKS: usize = 64;
 const MAX_RECENT_BYTES: usize = 8 << 20;
-/// The most blocks in an answer.
+/// The most blocks in a response.
 pub(super) const MAX_FETCHED_BLOCKS: usize = 64;
 
 #[derive(Default)]
@@ -35,7 +35,7 @@ impl BlockServer {
     }
 
     /// Returns the block with `hash` and its ancestors above the height `above`, newest first. Returns
-    /// none if one answer cannot reach that height from `head_height`, since the peer would discard them.
+    /// none if one response cannot reach that height from `head_height`, since the peer would discard them.
     pub fn list_blocks(
         &self,
         (hash, above): (Hash, Option<Height>),

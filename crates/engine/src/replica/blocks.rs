@@ -20,7 +20,7 @@ use crate::payload::ReplicaEvent;
 use crate::penalties::Sender;
 use crate::{Delivery, Host, Message, hash_proposal};
 
-/// A relayed proposal has room for the largest manifest or inline payload, and for its routing.
+/// A relayed proposal has capacity for the largest manifest or inline payload, and for its routing.
 const MAX_RELAYED_BYTES: usize = MAX_RELAYED_INLINE_BYTES + (24 << 10);
 
 #[derive(Debug, thiserror::Error)]
@@ -140,7 +140,7 @@ impl Replica {
         if let Err(error) = live.consensus.check_routing(&proposal.routing) {
             return self.penalties.penalize_peer(sender, &error, now);
         }
-        // The block tree accepts a header once, and has limited room, which bounds the relaying.
+        // The block tree accepts a header once, and has limited capacity, which bounds the relaying.
         let is_new = matches!(acceptance, Acceptance::Accepted(_));
         let shares = is_new.then(|| live.find_gateway_shares(&proposal)).flatten();
         let recipients = if is_new {
@@ -150,7 +150,7 @@ impl Replica {
         };
         let own_index = live.consensus.get_own_index().filter(|_| is_new);
         let is_standby = own_index.is_some_and(|index| proposal.routing.standbys.contains(&index));
-        // The connection authenticates a direct proposal, but a relay answers for what it passes on.
+        // The connection authenticates a direct proposal, but a relay is responsible for what it passes on.
         if (!is_direct || is_standby || !recipients.is_empty())
             && let Err(error) = verify_relayed(
                 live.consensus.get_domains(),
@@ -285,7 +285,7 @@ impl Replica {
         let head_height = self.chain.get_head().height;
         let blocks = self.block_server.list_blocks((hash, above), &self.epochs, head_height);
         if blocks.is_empty() {
-            return self.answer_probe(sender, Barrier::default(), host);
+            return self.respond_to_probe(sender, Barrier::default(), host);
         }
         self.limits.record_answer(sender.source, get_encoded_size(&blocks));
         Message::Blocks(blocks).send(&[sender.identity], host);

@@ -73,7 +73,7 @@ impl Replica {
             now.monotonic,
         );
         match message.get_epoch() {
-            // A lagging peer probes, and the answer sends it to the proof that it lacks.
+            // A lagging peer probes, and the response sends it to the proof that it lacks.
             Some(epoch) if epoch < current_epoch => return,
             Some(epoch) if self.epochs.find_epoch(epoch).is_none() => {
                 if epoch == current_epoch.next() && self.find_version_error().is_none() {
@@ -123,13 +123,13 @@ impl Replica {
             | Message::FloorQuery(_)
             | Message::VoteRequest { .. }
             | Message::Generation { .. }
-                if !self.limits.can_answer(source) => {}
+                if !self.limits.can_respond(source) => {}
             Message::FetchBlocks { hash, above } => self.serve_blocks(sender, hash, above, host),
             Message::Blocks(blocks) => {
                 self.block_fetcher.record_answer(&sender.peer);
                 self.receive_fetched_blocks(blocks, now)?
             }
-            Message::Probe { challenge } => self.answer_probe(sender, challenge, host),
+            Message::Probe { challenge } => self.respond_to_probe(sender, challenge, host),
             Message::FloorQuery(epoch) => {
                 if epoch > self.get_state().get_epoch() {
                     self.send_floor_proof(sender, epoch, host);

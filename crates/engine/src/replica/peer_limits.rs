@@ -9,11 +9,11 @@ use handoff_types::{Peer, PublicKey, Transport};
 use crate::Message;
 use crate::penalties::{Sender, Source};
 
-/// The answers to block and progress requests between two ticks, for one source and for all.
-const MAX_ANSWER_BYTES: usize = 2 << 20;
-const MAX_TOTAL_ANSWER_BYTES: usize = 16 << 20;
-/// A smaller answer or early message counts as this much, which also limits their number.
-const MIN_ANSWER_BYTES: usize = 32 << 10;
+/// The responses to block and progress requests between two ticks, for one source and for all.
+const MAX_RESPONSE_BYTES: usize = 2 << 20;
+const MAX_TOTAL_RESPONSE_BYTES: usize = 16 << 20;
+/// A smaller response or early message counts as this much, which also limits their number.
+const MIN_RESPONSE_BYTES: usize = 32 << 10;
 const MIN_EARLY_BYTES: usize = 1 << 10;
 /// Messages may overtake the switch or the handover that they follow. These limit such messages
 /// from one validator, and from one that is expected to propose.
@@ -30,9 +30,9 @@ struct EarlyMessage {
 
 #[derive(Default)]
 pub(super) struct PeerLimits {
-    /// The peers that owe this node an answer to a probe.
+    /// The peers that owe this node a response to a probe.
     probed_peers: BTreeSet<PublicKey>,
-    answer_bytes: BTreeMap<Source, usize>,
+    response_bytes: BTreeMap<Source, usize>,
     early_messages: VecDeque<EarlyMessage>,
     early_bytes: BTreeMap<PublicKey, usize>,
 }
@@ -43,22 +43,22 @@ impl PeerLimits {
         self.probed_peers.retain(|peer| transport.is_connected(peer));
     }
 
-    /// Returns whether this node has probed `peer` since its last answer.
+    /// Returns whether this node has probed `peer` since its last response.
     pub fn take_probe(&mut self, peer: &Peer) -> bool {
         peer.get_identities().iter().any(|identity| self.probed_peers.remove(identity))
     }
 
-    /// Whether `source` may get another answer in this tick.
-    pub fn can_answer(&self, source: Source) -> bool {
-        // A source's first answer in a tick is small or rare, so a flood by others does not stop it.
-        self.answer_bytes.get(&source).is_none_or(|bytes| {
-            *bytes < MAX_ANSWER_BYTES
-                && self.answer_bytes.values().sum::<usize>() < MAX_TOTAL_ANSWER_BYTES
+    /// Whether `source` may get another response in this tick.
+    pub fn can_respond(&self, source: Source) -> bool {
+        // A source's first response in a tick is small or rare, so a flood by others does not stop it.
+        self.response_bytes.get(&source).is_none_or(|bytes| {
+            *bytes < MAX_RESPONSE_BYTES
+                && self.response_bytes.values().sum::<usize>() < MAX_TOTAL_RESPONSE_BYTES
         })
     }
 
     pub fn record_answer(&mut self, source: Source, bytes: usize) {
-        *self.answer_bytes.entry(source).or_default() += bytes.max(MIN_ANSWER_BYTES);
+        *self.response_bytes.entry(source).or_default() += bytes.max(MIN_RESPONSE_BYTES);
     }
 
     /// `sender` must be a validator.
@@ -86,7 +86,7 @@ impl PeerLimits {
     }
 
     pub fn start_tick(&mut self, now: Duration) {
-        self.answer_bytes.clear();
+        self.response_bytes.clear();
         while let Some(early) = self.early_messages.pop_front_if(|early| now >= early.expires_at) {
             self.early_bytes.entry(early.sender.identity).and_modify(|bytes| *bytes -= early.bytes);
         }

@@ -172,7 +172,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn answer_probe(
+    pub(super) fn respond_to_probe(
         &mut self,
         sender: &Sender,
         challenge: Barrier,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use handoff_consensus::Consensus;
 use handoff_resume::{
-    Answer, Freshness, Input, LocalView, Output, RecordState, RecordVersion, ResumeMachine,
+    Freshness, Input, LocalView, Output, RecordState, RecordVersion, Response, ResumeMachine,
     WaitReason,
 };
 use handoff_signer::{Keyring, SafetyRules};
@@ -30,7 +30,7 @@ pub(super) struct Nonce {
 
 pub(super) struct Resumption {
     machine: ResumeMachine,
-    /// An answer with this value was sent during this run.
+    /// A response with this value was sent during this run.
     pub challenge: Barrier,
     pub floor: ResumeFloor,
     nonce: Option<Nonce>,
@@ -76,14 +76,14 @@ pub(super) fn has_reached_floor(epochs: &LiveEpochs, floor: &ResumeFloor) -> boo
         })
 }
 
-fn build_answer(
+fn build_response(
     state: &EpochState,
     (index, previous_index): (ValidatorIndex, Option<ValidatorIndex>),
     record_state: RecordState,
-) -> Answer {
+) -> Response {
     let previous_membership =
         previous_index.map(|index| (index, state.session.dealers.sum_stake([index])));
-    Answer {
+    Response {
         index,
         stake: state.get_validators().sum_stake([index]),
         previous_membership,
@@ -225,7 +225,7 @@ impl Resumption {
         self.machine.get_record_state(stored_state)
     }
 
-    /// The answer of `peer` is from the epoch of `state`, and its certificates have been adopted.
+    /// The response of `peer` is from the epoch of `state`, and its certificates have been adopted.
     pub fn record_answer(
         &mut self,
         peer: &Peer,
@@ -235,12 +235,12 @@ impl Resumption {
     ) {
         if let Some(index) = state.get_validators().find_peer(peer) {
             let indices = (index, state.session.dealers.find_peer(peer));
-            let answer = build_answer(state, indices, record_state);
-            self.machine.apply_input(Input::Answer(answer), now);
+            let response = build_response(state, indices, record_state);
+            self.machine.apply_input(Input::Response(response), now);
         }
     }
 
-    /// The certificates in the answer of `peer` have been adopted, if their epoch is live.
+    /// The certificates in the response of `peer` have been adopted, if their epoch is live.
     pub fn record_peer_report(&mut self, peer: &Peer, is_ahead: bool, now: Duration) {
         for identity in peer.get_identities() {
             self.machine.apply_input(Input::PeerReport { peer: *identity, is_ahead }, now);
@@ -314,13 +314,17 @@ impl Resumption {
         self.nonce.take_if(|nonce| is_stalled && !has_reached_floor && nonce.floor != self.floor);
         let own_index = live.consensus.get_own_index().filter(|_| can_resume(live, safety));
         let previous_set = &live.state.session.dealers;
-        let own_answer = own_index.map(|index| {
+        let own_response = own_index.map(|index| {
             let previous_index = keyring.find_membership(previous_set).map(|member| member.index);
-            build_answer(&live.state, (index, previous_index), self.get_record_state(live, safety))
+            build_response(
+                &live.state,
+                (index, previous_index),
+                self.get_record_state(live, safety),
+            )
         });
         let view = LocalView {
             stall_timeout: get_stall_timeout(live),
-            own_answer,
+            own_response,
             validators: (&**live.state.get_validators()).into(),
             previous_validators: (&**previous_set).into(),
             connected_peers: &if is_stalled { host.list_peers() } else { Vec::new() },

@@ -1,4 +1,4 @@
-//! Finding the validators that answer pings but withhold their votes.
+//! Finding the validators that respond to pings but withhold their votes.
 //!
 //! A certificate closes at a quorum, so absence from it shows nothing. Each validator therefore asks
 //! those that it has not seen in a certificate, one at a time, for a vote after the present round.
@@ -25,7 +25,7 @@ const EVIDENCE_LIFETIME: Duration = Duration::from_secs(20);
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const REQUEST_INTERVAL_AFTER_INVALID_VOTE: Duration = Duration::from_secs(60);
 /// A leader counts after commits at this many consecutive polls. That is 4 s, in which a validator can
-/// bypass faulty aggregators, sign a vote, see it decided and answer a request.
+/// bypass faulty aggregators, sign a vote, see it decided and respond to a request.
 const MIN_LEAD_POLLS: u32 = 8;
 
 type Position = (Epoch, Round);
@@ -161,7 +161,7 @@ impl VoteAudits {
         }
     }
 
-    /// Returns whether `vote` answers a request and is of no use to consensus, whose leader would take
+    /// Returns whether `vote` matches a request and is of no use to consensus, whose leader would take
     /// it for a bypass of the aggregators.
     pub fn consume_vote(
         &mut self,
@@ -186,7 +186,7 @@ impl VoteAudits {
     }
 }
 
-/// Returns the answer to a [`Message::VoteRequest`], if this node has a vote for it.
+/// Returns the response to a [`Message::VoteRequest`], if this node has a vote for it.
 pub(super) fn build_response(
     consensus: &Consensus,
     safety: &SafetyRules,

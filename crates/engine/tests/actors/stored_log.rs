@@ -91,11 +91,11 @@ fn is_certificate_adopted_from(
         let input = ReplicaInput::Message { peer, bytes: encode(&message).into() };
         replica.handle_input(input, host).unwrap();
     }
-    let answer = host.messages.iter().find_map(|bytes| match decode(bytes) {
+    let response = host.messages.iter().find_map(|bytes| match decode(bytes) {
         Ok(Message::Progress { certificates, .. }) => Some(certificates),
         _ => None,
     });
-    answer.unwrap().highest == highest
+    response.unwrap().highest == highest
 }
 
 #[test]

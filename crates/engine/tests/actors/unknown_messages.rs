@@ -32,7 +32,7 @@ impl TestNode {
         self.engine.actors.handle_input(input, &mut self.host).unwrap();
     }
 
-    fn is_probe_answered(&mut self) -> bool {
+    fn has_probe_response(&mut self) -> bool {
         self.host.messages.clear();
         let probe = Message::Probe { challenge: Barrier::default() };
         self.deliver_bytes(Channel::Consensus, encode(&probe));
@@ -54,7 +54,7 @@ fn an_unknown_tag_at_any_depth_is_counted_and_earns_no_penalty() {
     for (channel, bytes) in messages {
         node.deliver_bytes(channel, bytes.clone());
         assert_eq!(node.host.unknown_channels.take(), [channel], "{bytes:?}");
-        assert!(node.is_probe_answered(), "{bytes:?}");
+        assert!(node.has_probe_response(), "{bytes:?}");
     }
 }
 
@@ -65,6 +65,6 @@ fn a_truncated_or_extended_message_of_a_known_kind_earns_a_penalty() {
         let mut node = TestNode::start();
         node.deliver_bytes(Channel::Consensus, bytes);
         assert_eq!(node.host.unknown_channels.take(), []);
-        assert!(!node.is_probe_answered());
+        assert!(!node.has_probe_response());
     }
 }

@@ -37,14 +37,14 @@ fn best_placed_third_is_preferred() {
     let rows: [Row; 5] = [
         ("five regions", get_wan_round_trip_ms, |seed| seed % 5 < 2),
         ("one LAN", |first, second| ((first + second * second) % 5) as u16, |_| true),
-        ("no answers", |_, _| UNKNOWN_ROUND_TRIP_MS, |_| true),
+        ("no responses", |_, _| UNKNOWN_ROUND_TRIP_MS, |_| true),
         (
-            "validator 0 has stopped answering",
+            "validator 0 has stopped responding",
             |_, target| if target == 0 { UNKNOWN_ROUND_TRIP_MS } else { 1 },
             |seed| *seed != 0,
         ),
         (
-            "region 3 reports 0 ms to itself and no answer from the others",
+            "region 3 reports 0 ms to itself and no response from the others",
             |reporter, target| match (reporter % 5, target % 5) {
                 (3, 3) => 0,
                 (3, _) => UNKNOWN_ROUND_TRIP_MS,
@@ -238,7 +238,7 @@ fn sampled_first_leader_is_preferred_and_depends_only_on_the_group_key() {
 }
 
 /// Returns the percentage of the preferred leaders' stake that liars with 30% of the stake hold. They
-/// report 0 ms to each other and `extra_ms` too much to the others, and answer `delay_ms` late.
+/// report 0 ms to each other and `extra_ms` too much to the others, and respond `delay_ms` late.
 fn compute_liar_percent(fixture: &mut Fixture, extra_ms: u16, delay_ms: u16) -> usize {
     let is_liar = |seed: u64| seed / 5 % 10 < 3;
     fixture.apply_placement(fixture.build_placement(|reporter, target| {

@@ -57,7 +57,7 @@ impl ConsensusModel {
         }
     }
 
-    /// The weakened rules replace one half of the condition by the answers of all honest peers.
+    /// The weakened rules replace one half of the condition by the responses of all honest peers.
     fn push_resume_actions(
         &self,
         state: &State,

@@ -52,7 +52,7 @@ pub fn retain_generated_keys(
 ) -> io::Result<Vec<PublicKey>> {
     let mut identities = retain_markers(&data_directory.join(DIRECTORY), keyring)?;
     let remote_keys = keyring.0.iter().filter(|keys| {
-        matches!(keys.get_consensus_key(), ConsensusKeyHolder::Remote(it) if it.is_generated())
+        matches!(keys.get_consensus_key(), ConsensusKeyHolder::Remote(holder) if holder.is_generated())
     });
     identities.extend(remote_keys.map(|keys| keys.get_public_keys().identity_key));
     Ok(identities)

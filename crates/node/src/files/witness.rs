@@ -29,7 +29,7 @@ const WITNESS_FORMAT_VERSION: u32 = 1;
 /// A longer file is not a witness.
 const MAX_FILE_BYTES: u64 = 4096;
 
-/// Its encoding has a fixed size, so one write replaces all of it.
+/// The encoding has a fixed size, so one write replaces all of it.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Content {
     format_version: u32,

@@ -156,7 +156,7 @@ impl Connection {
             drop(token);
             let _request_charge = request_charge;
             let response = match &self.api.cors {
-                // CORS is outside the admission, so that a page can read a 429 too. It answers
+                // CORS is outside the admission, so that a page can read a 429 too. It responds
                 // preflight requests itself, so it is inside the accounting.
                 Some(cors) => {
                     let respond = |request| {

@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 use super::routes::MAX_TRANSACTION_BYTES;
 use super::{Error, Result};
 
-/// Large responses are refused first, so that they leave room for submissions.
+/// Large responses are refused first, so that they leave capacity for submissions.
 const LARGE_RESPONSE_BYTES: usize = 48 << 20;
 const REFUSAL_BYTES: usize = 64 << 20;
 const MAX_BYTES: usize = 96 << 20;

@@ -1,7 +1,7 @@
 //! The HTTP API and the status page. `docs/integrators/api.md` is the manual.
 //!
 //! Invariants:
-//! - An answer about the present, and every "not found", comes from behind a read barrier.
+//! - A response about the present, and every "not found", comes from behind a read barrier.
 //! - Only immutable facts and diagnostics come from local state alone.
 //! - No async thread waits for the disk: see [`Api::run_blocking`].
 //! - Every wait has a timeout, and everything that a client can accumulate has a limit.

@@ -206,7 +206,8 @@ impl Api {
             return Ok(());
         }
         let actual = *log_size.borrow();
-        let message = format!("the answer requires {size} log entries, but this node has {actual}");
+        let message =
+            format!("the response requires {size} log entries, but this node has {actual}");
         Err(Error::new(ErrorCode::HistoryUnavailable, message))
     }
 

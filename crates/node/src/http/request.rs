@@ -252,7 +252,7 @@ impl Api {
         ];
         map.reserve(HEADER_COUNT.saturating_sub(map.len()));
         map.extend(values);
-        // A cached answer about the present would bypass the read barrier.
+        // A cached response about the present would bypass the read barrier.
         map.insert(header::CACHE_CONTROL, const { HeaderValue::from_static("no-store") });
         map.insert(header::X_CONTENT_TYPE_OPTIONS, const { HeaderValue::from_static("nosniff") });
     }

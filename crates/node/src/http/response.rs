@@ -43,7 +43,7 @@ impl Error {
             return self;
         };
         let message = format!(
-            "the answer requires position {position}, which is in a permanent gap: neither this \
+            "the response requires position {position}, which is in a permanent gap: neither this \
              node nor its peers hold positions {} to {}",
             gap.start,
             gap.end - 1

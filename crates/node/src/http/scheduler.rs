@@ -3,7 +3,7 @@
 //! A light load stays on one thread, which costs the fewest wake-ups. Two thread pools start at
 //! their first use: one for the submissions of a peak, and one of low priority for the connections
 //! that read while reads exceed their share. The unit is the connection, because parsing and
-//! refusing a request costs about as much as answering it. `journal/decisions/http-scheduling.md`
+//! refusing a request costs about as much as serving it. `journal/decisions/http-scheduling.md`
 //! has the measurements.
 
 use std::cell::Cell;

@@ -26,7 +26,7 @@ const MAX_CONNECTIONS: usize = 256;
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// Answers one request on each connection, until it is dropped. Its connections end with the runtime.
+/// Responds to one request on each connection, until it is dropped. Its connections end with the runtime.
 async fn serve_requests(listener: TcpListener, build_router: impl Fn() -> Router) -> Infallible {
     let connections = Limit::new("connections", MAX_CONNECTIONS);
     loop {

@@ -139,7 +139,7 @@ impl From<StoreError> for Error {
         };
         Self::new(
             ErrorCode::HistoryUnavailable,
-            format!("the answer requires entries that are not on this node's disk, and {cause}"),
+            format!("the response requires entries that are not on this node's disk, and {cause}"),
         )
     }
 }

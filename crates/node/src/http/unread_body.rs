@@ -1,7 +1,7 @@
 //! Discarding a request body that no handler has read.
 //!
-//! If an HTTP/1 server answers and closes with unread input, its kernel resets the connection. A
-//! proxy that is still sending then reports 502 instead of the answer, and a client loses it too.
+//! If an HTTP/1 server responds and closes with unread input, its kernel resets the connection. A
+//! proxy that is still sending then reports 502 instead of the response, and a client loses it too.
 
 use std::pin::Pin;
 use std::task::{Context, Poll};

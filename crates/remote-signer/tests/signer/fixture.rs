@@ -56,7 +56,7 @@ pub fn assert_refused(response: Response, expected: &str) {
 }
 
 pub fn send_request(service: &SigningService, request: ConsensusRequest) -> Response {
-    service.answer_consensus_requests(vec![request]).unwrap().remove(0)
+    service.handle_consensus_requests(vec![request]).unwrap().remove(0)
 }
 
 /// Builds the request of a node in generation 0.

@@ -14,7 +14,7 @@ use crate::fixture::{Fixture, Key, MINORITY, QUORUM, assert_refused};
 fn start_service(fixture: &Fixture, keys: &[&Key]) -> SigningService {
     let service = fixture.start_service();
     for key in keys {
-        let response = service.answer_dkg_request(key.build_load_request()).unwrap();
+        let response = service.handle_dkg_request(key.build_load_request()).unwrap();
         assert!(matches!(response, Response::TranscriptLoaded));
     }
     service
@@ -36,24 +36,30 @@ fn only_a_valid_transcript_of_the_trusted_dealers_is_signed() {
     let fixture = Fixture::new();
     let (service, key) =
         (fixture.start_service(), fixture.create_key(1, fixture.validators.clone(), 1));
-    let answer = |request| service.answer_dkg_request(request).unwrap();
-    assert!(matches!(answer(DkgRequest::Ready(key.get_id())), Response::MissingTranscript(_)));
+    let send_request = |request| service.handle_dkg_request(request).unwrap();
+    assert!(matches!(
+        send_request(DkgRequest::Ready(key.get_id())),
+        Response::MissingTranscript(_)
+    ));
 
     let alone = ValidatorSet::new(fixture.validators.get_members()[..1].to_vec()).unwrap();
     assert_refused(
-        answer(fixture.create_key(1, Arc::new(alone), 2).build_load_request()),
+        send_request(fixture.create_key(1, Arc::new(alone), 2).build_load_request()),
         "dealers",
     );
     let late_key = fixture.create_key(2, fixture.validators.clone(), 3);
-    assert_refused(answer(late_key.build_load_request()), "the signer is in epoch 0");
+    assert_refused(send_request(late_key.build_load_request()), "the signer is in epoch 0");
     let transcript = key.verified.get_transcript().clone();
     let session = KeySession { session_id: Hash([1; 32]), ..key.session.clone() };
-    assert_refused(answer(DkgRequest::LoadTranscript { session, transcript }), "is invalid");
+    assert_refused(send_request(DkgRequest::LoadTranscript { session, transcript }), "is invalid");
 
-    answer(key.build_load_request());
+    send_request(key.build_load_request());
     let hash = key.verified.get_transcript().get_hash();
     let version = handoff_types::ProtocolVersion::NEWEST;
-    assert_refused(answer(DkgRequest::Confirmation(key.get_id(), version.next())), "is outdated");
+    assert_refused(
+        send_request(DkgRequest::Confirmation(key.get_id(), version.next())),
+        "is outdated",
+    );
     for (request, message) in [
         (DkgRequest::Ready(key.get_id()), key.session.encode_ready_message(&hash)),
         (
@@ -63,7 +69,7 @@ fn only_a_valid_transcript_of_the_trusted_dealers_is_signed() {
         (DkgRequest::Attestation(key.get_id()), key.session.encode_attestation_message(&hash)),
     ] {
         let expected = fixture.keys[0].expose_consensus_key().sign(&message);
-        assert!(matches!(answer(request), Response::Signature(actual) if actual == expected));
+        assert!(matches!(send_request(request), Response::Signature(actual) if actual == expected));
     }
 }
 
@@ -82,7 +88,7 @@ fn one_statement_is_endorsed_in_an_epoch_and_only_with_a_ready_quorum() {
                 .sign_together(&next_key.session.encode_ready_message(&hash), signers),
         };
         let service = start_service(&fixture, &[&fixture.genesis_key, next_key]);
-        service.answer_dkg_request(request).unwrap()
+        service.handle_dkg_request(request).unwrap()
     };
     let [statement, other] =
         [&first, &second].map(|key| fixture.build_statement(key, fixture.genesis.compute_hash()));
@@ -107,7 +113,7 @@ fn checkpoints_rise_and_use_only_the_trusted_key() {
     let fixture = Fixture::new();
     let sign = |key: &Key, checkpoint: &Checkpoint| {
         let request = DkgRequest::Checkpoint { key: key.get_id(), checkpoint: checkpoint.clone() };
-        start_service(&fixture, &[key]).answer_dkg_request(request).unwrap()
+        start_service(&fixture, &[key]).handle_dkg_request(request).unwrap()
     };
     let checkpoint = Checkpoint {
         chain_id: fixture.chain_id,

@@ -68,7 +68,7 @@ fn a_signer_whose_record_is_deleted_or_replaced_releases_no_vote() {
         let header = fixture.build_header(None, build_round(1, 0), 1);
         let request = fixture.build_prepare(&[&header], None).into();
         let request = ConsensusRequest::Vote { epoch: Epoch(0), request };
-        let error = service.answer_consensus_requests(vec![request]).err().unwrap();
+        let error = service.handle_consensus_requests(vec![request]).err().unwrap();
         assert!(error.to_string().contains("deleted, replaced"), "{error}");
     }
 }

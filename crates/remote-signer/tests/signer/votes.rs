@@ -31,7 +31,7 @@ fn one_of_two_conflicting_blocks_gets_a_vote_in_one_batch_and_after_a_restart() 
         epoch: Epoch(0),
         request: fixture.build_prepare(&[header], None).into(),
     });
-    let mut responses = fixture.start_service().answer_consensus_requests(requests.into()).unwrap();
+    let mut responses = fixture.start_service().handle_consensus_requests(requests.into()).unwrap();
     assert_refused(responses.remove(1), UNSAFE);
     let message = first
         .compute_vote_target()

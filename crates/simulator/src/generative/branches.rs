@@ -26,7 +26,7 @@ pub(super) struct Branches {
     /// The newest header that the other nodes have got from an engine.
     observed_header: Option<Header>,
     previous_tip: Option<Header>,
-    /// The blocks with which fetch requests are answered.
+    /// The blocks with which fetch requests are served.
     blocks: BTreeMap<Hash, Block>,
     maximal_payload: Option<(SharedPayload, Hash)>,
     /// A collector is `None` once it has yielded its certificate.

@@ -40,7 +40,7 @@ fn split_fields(value: &impl BorshSerialize) -> Vec<Field> {
     writer.0
 }
 
-/// Answers a decoder with `fields` while their widths match, and otherwise with consecutive fields
+/// Responds to a decoder with `fields` while their widths match, and otherwise with consecutive fields
 /// of an observed value, which keeps structures such as certificates whole.
 struct FieldReader<'a> {
     fields: &'a [Field],

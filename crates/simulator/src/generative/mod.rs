@@ -258,7 +258,7 @@ impl Generator {
                 self.reserve_link(simulation.now, bytes.len())?;
                 let identity = PublicKey(randomness.sample_bytes());
                 for node in 0..simulation.get_node_count() {
-                    simulation.inject_from_stranger(identity, node, channel, bytes.clone());
+                    simulation.inject_from_unstaked_peer(identity, node, channel, bytes.clone());
                 }
             } else {
                 self.broadcast_bytes(simulation, channel, &bytes);

@@ -198,7 +198,7 @@ impl Strategy {
         }
     }
 
-    /// Returns the same answer for a `key` throughout the strategy.
+    /// Returns the same result for a `key` throughout the strategy.
     pub fn is_selected(&self, key: u64, percent: usize) -> bool {
         percent > 0 && Randomness::from_seed(self.seed ^ key).sample_chance(percent)
     }

@@ -89,7 +89,7 @@ fn check_observer_latency(build_message: impl Fn(&Simulation) -> Vec<u8>) -> Out
         let (identity, bytes) =
             (PublicKey(hash_parts(&[&(index % 10).to_le_bytes()]).0), build_message(&simulation));
         for node in 0..4 {
-            simulation.inject_from_stranger(
+            simulation.inject_from_unstaked_peer(
                 identity,
                 node,
                 Channel::Consensus,

@@ -1,4 +1,4 @@
-//! Nodes that are behind: they catch up, and answer no read until they have.
+//! Nodes that are behind: they catch up, and respond to no read until they have.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ fn a_node_five_epochs_behind_survives_a_silent_peer_a_restart_and_another_handof
     let mut simulation = start_network(1, vec![1; 4])?;
     simulation.inject_fault(&[3], Fault::Kill, INDEFINITELY)?;
     wait_for_handoffs(&mut simulation, 5)?;
-    // Its first peer answers once, and the others are slow.
+    // The node's first peer responds once, and the others are slow.
     let first_peer = filter_with_state(&mut simulation, |first_peer: &mut Option<_>, packet| {
         match packet.content {
             Content::Sync(Message::Response { .. }) if packet.recipient == 3 => match *first_peer {
@@ -102,20 +102,20 @@ fn catch_up_survives_a_lying_peer() -> Outcome {
 }
 
 #[test]
-fn isolated_and_suspended_nodes_answer_no_read_from_the_old_epoch() -> Outcome {
+fn isolated_and_suspended_nodes_serve_no_read_from_the_old_epoch() -> Outcome {
     let mut simulation = start_network(3, vec![1; 7])?;
     let silence = Fault::Partition { is_silent: true, is_one_way: false };
     for (nodes, fault) in [(&[6][..], silence), (&[5, 6], DISCONNECT), (&[6], Fault::Pause)] {
         simulation.inject_fault(nodes, fault, INDEFINITELY)?;
         wait_for_handoffs(&mut simulation, 1)?;
         simulation.inject_fault(nodes, Fault::NetworkTimeSkew { skew_ms: -3000 }, INDEFINITELY)?;
-        let answered_count = simulation.count_answered_reads(6);
+        let served_count = simulation.count_answered_reads(6);
         simulation.send_read(6);
         simulation.run_for(SECOND)?;
-        assert_eq!(simulation.count_answered_reads(6), answered_count);
+        assert_eq!(simulation.count_answered_reads(6), served_count);
         simulation.heal_faults()?;
         simulation
-            .run_until(TIMEOUT, |simulation| simulation.count_answered_reads(6) > answered_count)?;
+            .run_until(TIMEOUT, |simulation| simulation.count_answered_reads(6) > served_count)?;
     }
     simulation.finish().map(drop)
 }

@@ -394,10 +394,10 @@ fn check_repeated_justification(is_regrouped: bool) -> Outcome {
     let (leader, term) = (simulation.find_leader().unwrap(), get_term(&simulation, 0));
     type Capture = Option<(NodeIndex, NodeIndex, Certificates)>;
     let capture = filter_with_state(&mut simulation, move |capture: &mut Capture, packet| {
-        if let Some(ConsensusMessage::Certificates(it)) = packet.content.get_consensus_message()
-            && it.timeout.as_ref().is_some_and(|timeout| timeout.term == term)
+        if let Some(ConsensusMessage::Certificates(set)) = packet.content.get_consensus_message()
+            && set.timeout.as_ref().is_some_and(|timeout| timeout.term == term)
         {
-            capture.get_or_insert((packet.sender, packet.recipient, (**it).clone()));
+            capture.get_or_insert((packet.sender, packet.recipient, (**set).clone()));
         }
         // Without proposals, no standby takes over and the next term keeps waiting for its first.
         drop_if(matches!(packet.content, Content::Consensus(Message::Proposal { .. })))

@@ -100,7 +100,7 @@ fn is_vote(content: &Content) -> bool {
 }
 
 #[test]
-fn a_validator_that_answers_pings_and_withholds_its_votes_becomes_inactive() -> Outcome {
+fn a_validator_that_responds_to_pings_and_withholds_its_votes_becomes_inactive() -> Outcome {
     let mut simulation = start_configured_network(Config::with_default_parameters(1, vec![1; 4]))?;
     let expected = [simulation.get_account(FAULTY_NODE)];
     simulation

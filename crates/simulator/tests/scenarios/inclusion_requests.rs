@@ -22,7 +22,7 @@ fn adopted_transfers_that_expire_too_late_to_execute_are_not_proposed_forever() 
             (0..8).map(sign_transfer).collect::<Vec<_>>().into(),
         ));
         let identity = PublicKey(hash_parts(&[&index.to_le_bytes()]).0);
-        simulation.inject_from_stranger(identity, 1, Channel::Consensus, bytes.into());
+        simulation.inject_from_unstaked_peer(identity, 1, Channel::Consensus, bytes.into());
         simulation.run_for(SECOND / 100)?;
     }
     simulation.run_for(20 * SECOND)?;

@@ -31,7 +31,7 @@ fn start_chain(min_round_timeout_ms: u64, block_interval_ms: u64) -> Option<Simu
 }
 
 #[test]
-fn reads_are_answered_with_any_valid_block_interval() {
+fn reads_are_served_with_any_valid_block_interval() {
     let Some(mut simulation) = start_chain(20_000, 10_000) else { return };
     for _ in 0..5 {
         let read_id = simulation.send_read(0).unwrap();

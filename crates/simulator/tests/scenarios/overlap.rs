@@ -78,8 +78,10 @@ fn blocks_of_the_next_epoch_execute_only_after_a_delayed_tail() -> Outcome {
     let mut simulation = start_overlap(1)?;
     let has_next_commit = filter_with_state(&mut simulation, |has_commit: &mut bool, packet| {
         match packet.content.get_consensus_message() {
-            Some(ConsensusMessage::Certificate(it)) if it.get_target().epoch == Epoch(1) => {
-                *has_commit |= it.kind == handoff_types::VoteKind::Commit;
+            Some(ConsensusMessage::Certificate(certificate))
+                if certificate.get_target().epoch == Epoch(1) =>
+            {
+                *has_commit |= certificate.kind == handoff_types::VoteKind::Commit;
                 Verdict::Deliver
             }
             _ => drop_if(find_votes(packet).is_some_and(|(_, target)| target.epoch == Epoch(0))),

@@ -43,19 +43,19 @@ fn an_observer_cannot_make_itself_the_source_of_missing_blocks() -> Outcome {
 }
 
 /// Returns how many shards the relays of a large payload send to another region.
-fn count_shards_between_regions(stranger_count: usize) -> Result<usize, Violation> {
+fn count_shards_between_regions(unstaked_peer_count: usize) -> Result<usize, Violation> {
     const VALIDATOR_COUNT: usize = 20;
     let regions = Regions::load_benchmark();
     let mut config = Config::with_default_parameters(2, vec![1; VALIDATOR_COUNT]);
     config.regions = Some(regions.clone());
     let mut simulation = Simulation::new(config)?;
     let mut randomness = Randomness::from_seed(2);
-    for _ in 0..stranger_count {
+    for _ in 0..unstaked_peer_count {
         let identity = PublicKey(randomness.sample_bytes());
         let bytes = encode(&Message::Locality { anchor: identity, vote_delay_ms: 0 });
         for node in 0..VALIDATOR_COUNT {
             let bytes = bytes.clone().into();
-            simulation.inject_from_stranger(identity, node, Channel::Consensus, bytes);
+            simulation.inject_from_unstaked_peer(identity, node, Channel::Consensus, bytes);
         }
     }
     simulation.run_until(TIMEOUT, crate::are_all_nodes_current)?;
@@ -81,7 +81,7 @@ fn count_shards_between_regions(stranger_count: usize) -> Result<usize, Violatio
 }
 
 #[test]
-fn strangers_cannot_displace_the_localities_of_validators() -> Outcome {
+fn unstaked_peers_cannot_displace_the_localities_of_validators() -> Outcome {
     assert_eq!(count_shards_between_regions(0)?, 0);
     assert_eq!(count_shards_between_regions(5000)?, 0);
     Ok(())
@@ -233,7 +233,7 @@ fn pages_of_a_former_upstream_displace_none_of_the_present_one() -> Outcome {
 }
 
 #[test]
-fn an_observer_that_every_validator_refuses_still_answers() -> Outcome {
+fn an_observer_that_every_validator_refuses_still_serves_reads() -> Outcome {
     let mut simulation = start_default_network(1, vec![1; 4])?;
     let observer = simulation.add_observer()?;
     simulation.run_for(3 * SECOND)?;
@@ -247,7 +247,7 @@ fn an_observer_that_every_validator_refuses_still_answers() -> Outcome {
 }
 
 #[test]
-fn an_observer_answers_while_a_minority_subscribes_to_every_validator() -> Outcome {
+fn an_observer_serves_reads_while_a_minority_subscribes_to_every_validator() -> Outcome {
     let mut simulation = start_default_network(1, [[1; 16].as_slice(), &[20; 3]].concat())?;
     let observer = simulation.add_observer()?;
     simulation.run_for(3 * SECOND)?;

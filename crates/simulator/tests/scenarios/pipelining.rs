@@ -134,7 +134,7 @@ fn a_follower_cannot_displace_or_forge_the_shards_of_the_leader() -> Outcome {
     let mut simulation = start_distant_network(5, LONG_EPOCH_MS)?;
     let leader = simulation.find_leader().unwrap();
     let attacker = (leader + 1) % VALIDATOR_COUNT;
-    // Its own engine stops, so that the leader does not use it as a relay while it is ignored.
+    // The attacker's own engine stops, so that the leader does not use it as a relay while it is ignored.
     simulation.inject_fault(&[attacker], Fault::Kill, INDEFINITELY)?;
     simulation.run_for(SECOND)?;
     // The number of fetches, and the blocks whose shards the attacker has yet to forge.

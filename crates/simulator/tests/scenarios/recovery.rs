@@ -74,7 +74,7 @@ fn a_rollback_and_one_byzantine_validator_do_not_fork_the_log() -> Outcome {
     Ok(())
 }
 
-/// Its operator confirms falsely and nothing reveals this rollback, so the node counts as Byzantine once it resumes.
+/// The node's operator confirms falsely and nothing reveals this rollback, so the node counts as Byzantine once it resumes.
 #[test]
 fn a_node_without_its_vote_counter_does_not_resume_on_two_thirds_of_stake_for_30_seconds() -> Outcome
 {
@@ -115,9 +115,9 @@ fn an_epoch_does_not_begin_until_a_quorum_of_its_keys_has_recovered() -> Outcome
     Ok(())
 }
 
-/// An answer is stored as an index into the set, and the last index does not exist in the next set.
+/// A response is stored with an index into the set, and the last index does not exist in the next set.
 #[test]
-fn a_snapshot_of_a_later_epoch_discards_the_answers_to_a_recovery_challenge() -> Outcome {
+fn a_snapshot_of_a_later_epoch_discards_the_responses_to_a_recovery_challenge() -> Outcome {
     let config = Config { snapshot_interval: 1, segment_bytes: 2048, ..Config::new(7, vec![1; 7]) };
     let mut simulation = start_configured_network(config)?;
     let [recovering_node, leaver] = [0, 6].map(|index| simulation.find_node(index).unwrap());
@@ -173,7 +173,7 @@ fn measure_restart_in_handoff(absent_nodes: &[usize]) -> Result<Duration, Violat
 }
 
 #[test]
-fn a_quorum_resumes_at_once_if_every_other_validator_answers_that_it_has_no_record() -> Outcome {
+fn a_quorum_resumes_at_once_if_every_other_validator_responds_that_it_has_no_record() -> Outcome {
     let duration = measure_restart_in_handoff(&[])?;
     assert!(duration < 8 * SECOND, "{duration:?}");
     Ok(())

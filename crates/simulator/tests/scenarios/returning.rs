@@ -66,7 +66,7 @@ fn resumed_validators_do_not_stall_one_locality() -> Outcome {
     check_return(24, Fault::Pause, None, 8 * SECOND)
 }
 
-/// Proposals and certificates arrive promptly, as on a connection of their own. The answers to the
+/// Proposals and certificates arrive promptly, as on a connection of their own. The responses to the
 /// validator's requests share the remaining 8 Mbit/s of its link.
 #[test]
 fn a_restarted_validator_on_a_slow_link_catches_up_under_load() -> Outcome {

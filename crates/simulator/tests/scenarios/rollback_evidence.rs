@@ -268,13 +268,13 @@ fn an_unproven_height_delays_intact_validators_for_a_bounded_time() -> Outcome {
     const FALSE_HEIGHT: Height = Height(1 << 40);
     let mut simulation = start_observed_network()?;
     simulation.inject_fault(&VALIDATORS, Fault::Kill, DOWNTIME)?;
-    let answers = filter_with_state(&mut simulation, |answers: &mut Vec<_>, packet| {
+    let responses = filter_with_state(&mut simulation, |responses: &mut Vec<_>, packet| {
         let Content::Consensus(message) = packet.content else { return drop_if(false) };
         let mut message = message.clone();
         let ReplicaMessage::Progress { height, .. } = &mut message else { return drop_if(false) };
         let is_replaced =
             packet.sender == OBSERVER && std::mem::replace(height, FALSE_HEIGHT) != FALSE_HEIGHT;
-        answers.extend(is_replaced.then(|| (packet.recipient, encode(&message))));
+        responses.extend(is_replaced.then(|| (packet.recipient, encode(&message))));
         drop_if(is_replaced)
     });
     let stopped_at = simulation.get_time();
@@ -284,7 +284,7 @@ fn an_unproven_height_delays_intact_validators_for_a_bounded_time() -> Outcome {
     while !has_resumed(&simulation) {
         assert!(simulation.get_time() < stopped_at + QUORUM_RESUME_DELAY + 5 * SECOND);
         simulation.run_for(DOWNTIME)?;
-        for (recipient, bytes) in answers.take() {
+        for (recipient, bytes) in responses.take() {
             simulation.inject_message(OBSERVER, recipient, Channel::Consensus, bytes);
         }
     }
@@ -356,7 +356,7 @@ fn an_intact_validator_that_the_quorum_needs_resumes_at_a_snapshot_of_an_epoch_b
     simulation.inject_fault(&[3, OBSERVER], Fault::Kill, INDEFINITELY)?;
     simulation.set_filter(|packet| {
         drop_if(
-            matches!(&packet.content, Content::Consensus(it) if it.get_epoch() == Some(Epoch(3))),
+            matches!(&packet.content, Content::Consensus(message) if message.get_epoch() == Some(Epoch(3))),
         )
     });
     simulation.run_until(TIMEOUT, |simulation| {

@@ -326,8 +326,8 @@ fn a_leader_that_the_quorum_needs_cannot_postpone_the_recovery_of_a_restarted_va
     };
     let is_timely = has_recovered(&leader.simulation);
     let elapsed = leader.simulation.get_time() - restarted_at;
-    // The leader answers no challenge, and the validator awaits a connected peer for this long.
-    let answer_timeout = 4 * SECOND;
-    leader.simulation.run_until(3 * SECOND + answer_timeout, has_recovered).unwrap();
+    // The leader responds to no challenge, and the validator awaits a connected peer for this long.
+    let response_timeout = 4 * SECOND;
+    leader.simulation.run_until(3 * SECOND + response_timeout, has_recovered).unwrap();
     assert!(is_timely, "released commits have postponed the recovery for {elapsed:?}");
 }

@@ -79,7 +79,7 @@ impl Network {
             Vec::from_iter(transfers.into_iter().map(VerifiedTransaction::into_transaction));
         let bytes = encode(&Message::Stream(transfers.into()));
         for node in list_nodes(&self.simulation) {
-            self.simulation.inject_from_stranger(
+            self.simulation.inject_from_unstaked_peer(
                 peer.get_public_key(),
                 node,
                 Channel::Consensus,

@@ -83,7 +83,7 @@ pub(crate) fn get_directory(path: &str) -> &str {
     path.rsplit_once('/').map_or("", |(directory, _)| directory)
 }
 
-/// Its kind is not `NotFound`, which callers take for an absent file that they can do without.
+/// The error's kind is not `NotFound`, which callers take for an absent file that they can do without.
 fn report_detached_file() -> io::Error {
     io::Error::other("it was deleted, replaced, renamed or unmounted while this process used it")
 }

@@ -3,7 +3,7 @@
 //! The history is a set of segments, each of which begins with the Merkle frontier at its first
 //! position. So an entry is provable against any size up to the next gap, whatever is missing
 //! before it, and the roots of the subtrees extend most proofs across a gap. Everything here can be
-//! fetched again: corruption becomes a gap, never a wrong answer.
+//! fetched again: corruption becomes a gap, never a wrong result.
 //!
 //! Nothing that it holds is assumed to be right: every append, frontier and page is compared with it.
 //!
@@ -136,7 +136,7 @@ impl History {
         }
     }
 
-    /// Like [`History::run_query`], but returns `None` if the history lacks a part of the answer.
+    /// Like [`History::run_query`], but returns `None` if the history lacks a part of the result.
     fn run_optional_query<T>(
         &self,
         query: impl Fn(&mut Reader) -> Result<T, ReadError>,

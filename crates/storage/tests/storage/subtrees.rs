@@ -104,7 +104,7 @@ fn the_roots_of_a_pruning_peer_prove_the_entries_before_a_gap() {
 }
 
 #[test]
-fn a_changed_page_of_roots_is_refused_and_any_request_is_answered() {
+fn a_changed_page_of_roots_is_refused_and_any_request_is_served() {
     let log = SparseLog::new(21, 1);
     let source = log.build_pruned(&MemoryDisk::new());
     let history = log.build_with_gap(&MemoryDisk::new());

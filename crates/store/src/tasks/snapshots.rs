@@ -33,7 +33,7 @@ const CHECK_INTERVAL_DAYS: u64 = 16;
 
 struct Publication {
     state: Snapshot,
-    /// Its objects are those that have been written so far.
+    /// The catalog's objects are those that have been written so far.
     catalog: SnapshotCatalog,
     previous: BTreeMap<ChunkId, (ChunkObjects, Hash)>,
     progress_at: Instant,

@@ -132,7 +132,7 @@ pub struct Node {
 }
 
 impl Node {
-    /// Its data directory counts as being on another file system than the stores.
+    /// The node's data directory counts as being on another file system than the stores.
     pub fn open(disk: &MemoryDisk, configs: &[StoreConfig]) -> Self {
         Self::open_at(disk, configs, Path::new("/dev"))
     }

@@ -18,7 +18,7 @@ fn assert_node_recovers(disk: &MemoryDisk, configs: &[StoreConfig]) {
 }
 
 #[test]
-fn a_power_loss_at_any_write_of_the_catalog_or_the_progress_loses_no_answer() {
+fn a_power_loss_at_any_write_of_the_catalog_or_the_progress_changes_no_result() {
     let (store, (original, _)) = (create_directory(), create_disk(SIZE, build_entry));
     let configs = [build_config(&store)];
     for operation_count in 0.. {

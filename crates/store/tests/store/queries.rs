@@ -11,7 +11,7 @@ use crate::fixtures::*;
 const SIZE: u64 = 4 * SUBTREE_LENGTH + 100;
 
 #[test]
-fn a_pruned_node_answers_like_an_archive_without_downloading_a_subtree() {
+fn a_pruned_node_responds_like_an_archive_without_downloading_a_subtree() {
     let (store, (disk, _)) = (create_directory(), create_disk(SIZE, build_entry));
     let configs = [build_config(&store)];
     let archive = Node::open(&disk.deep_copy(), &configs).storage.history;

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 /// The most entries, about 14 MB, whose verification one query repeats.
 const MAX_REPEATED_ENTRIES: u64 = 1 << 16;
-/// Late answers shorten a query to no fewer than 128 entries.
+/// Late responses shorten a query to no fewer than 128 entries.
 const MAX_HALVINGS: u32 = 10;
 
 #[derive(Clone, Copy, Default)]
@@ -22,7 +22,7 @@ pub struct Audit {
     pub pass_count: u64,
     /// Whether the last query was a repetition.
     is_repeating: bool,
-    /// How often late answers have halved the length of a query.
+    /// How often late responses have halved the length of a query.
     halving_count: u32,
 }
 
@@ -50,7 +50,7 @@ impl Audit {
         Self { verified_end, repeated_end, ..self }
     }
 
-    /// An archive that is busy with audits answers all nodes too late to permit pruning, so the
+    /// An archive that is busy with audits responds to all nodes too late to permit pruning, so the
     /// queries shrink faster than they grow.
     pub fn record_round(&mut self, is_answered: bool) {
         self.halving_count = match is_answered {
@@ -97,7 +97,7 @@ mod tests {
     }
 
     #[test]
-    fn late_answers_shorten_the_queries_until_the_archives_keep_up() {
+    fn late_responses_shorten_the_queries_until_the_archives_keep_up() {
         let mut audit = Audit::default();
         let lengths = [true, false, false, false, true, true].map(|is_answered| {
             audit.record_round(is_answered);

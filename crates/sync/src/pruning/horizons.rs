@@ -13,8 +13,8 @@ use crate::requests::Context;
 use crate::synchronizer::LocalState;
 use crate::{HistoryReport, Message};
 
-/// The retained entries wait this long for the answers, and for the snapshot that permits the skip.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+/// The retained entries wait this long for the responses, and for the snapshot that permits the skip.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Horizons {
@@ -24,7 +24,7 @@ pub struct Horizons {
     /// Where each validator's log begins, by its identity key. It is `None` for a complete archive.
     reported: BTreeMap<PublicKey, Option<u64>>,
     pruned_end: u64,
-    /// While too few validators have answered, backfill requests no entry below this position.
+    /// While too few validators have responded, backfill requests no entry below this position.
     pub deferred_end: Option<u64>,
 }
 
@@ -64,17 +64,17 @@ impl Horizons {
         }
         let quorum_horizon = self.find_quorum_horizon(local, context);
         self.pruned_end = quorum_horizon.unwrap_or(0);
-        // Later answers can raise the horizon of a quorum, so the wait lasts until they expire.
+        // Later responses can raise the horizon of a quorum, so the wait lasts until they expire.
         let is_applied = quorum_horizon.is_some_and(|horizon| horizon <= old_gap.start);
-        let timeout = if is_applied { context.get_report_lifetime() } else { ANSWER_TIMEOUT };
+        let timeout = if is_applied { context.get_report_lifetime() } else { RESPONSE_TIMEOUT };
         let is_waiting = now < *self.started_at.get_or_insert(now) + timeout;
         // `old_gap` shrinks with each fetched page, so its first end is kept.
-        let is_deferred = !is_waiting && !self.has_quorum_answered(local, context);
+        let is_deferred = !is_waiting && !self.has_quorum_responded(local, context);
         self.deferred_end = self.deferred_end.or(Some(old_gap.end)).filter(|_| is_deferred);
         is_waiting
     }
 
-    fn has_quorum_answered(&self, local: &LocalState, context: &Context) -> bool {
+    fn has_quorum_responded(&self, local: &LocalState, context: &Context) -> bool {
         let members = context.validators.get_members().iter().filter(|member| {
             let identity = &member.keys.identity_key;
             self.reported.contains_key(identity) || local.keyring.has_identity(identity)

@@ -115,7 +115,7 @@ fn a_permanent_gap_is_filled_when_an_archive_connects() {
 }
 
 #[test]
-fn a_gap_is_not_permanent_while_the_validators_do_not_answer() {
+fn a_gap_is_not_permanent_while_the_validators_do_not_respond() {
     let mut cluster = build_cluster_with_gap(1);
     cluster.fault = Box::new(|server, _| (server < 2).then_some(Response::Unavailable));
     cluster.run_for(30_000);
@@ -144,8 +144,8 @@ fn an_exact_page_whose_proof_is_in_a_gap_is_unavailable() {
     let request = Request::LogPage { from: Position(0), size, is_exact: true };
     let bytes = Message::Request { id: 1, request }.to_bytes();
     synchronizer.handle_message(&peer, &bytes, now, transport).unwrap();
-    let answer = Message::from_bytes(&transport.sent.pop().unwrap().1).unwrap();
-    assert!(matches!(answer, Message::Response { id: 1, response: Response::Unavailable }));
+    let response = Message::from_bytes(&transport.sent.pop().unwrap().1).unwrap();
+    assert!(matches!(response, Message::Response { id: 1, response: Response::Unavailable }));
 }
 
 #[test]

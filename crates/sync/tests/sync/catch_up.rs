@@ -201,7 +201,7 @@ fn detect_fork(handoff_count: usize) -> bool {
     detect_fork_of_servers(handoff_count, CLIENT)
 }
 
-/// Only the first `server_count` servers answer.
+/// Only the first `server_count` servers respond.
 fn detect_fork_of_servers(handoff_count: usize, server_count: usize) -> bool {
     let mut cluster = Cluster::new(1, 20);
     cluster.fault = Box::new(move |server, response| (server < server_count).then_some(response));
@@ -303,7 +303,7 @@ fn a_discarded_snapshot_from_a_dishonest_peer_stops_no_recovered_node() {
 }
 
 /// Returns whether a client whose fork has `handoff_count` handoffs records a conflict. The servers
-/// are in epoch 1, and only the first `server_count` of them answer.
+/// are in epoch 1, and only the first `server_count` of them respond.
 fn detect_earlier_fork(handoff_count: usize, server_count: usize) -> bool {
     let mut cluster = Cluster::new(1, 20);
     cluster.silent_nodes = (server_count..CLIENT).collect();

@@ -21,7 +21,7 @@ use crate::cluster::*;
 
 const STATE_BYTES: usize = 48 * ACCOUNT_COUNT as usize;
 
-/// Makes the servers answer chunk requests only while the result is positive, and subtracts from it.
+/// Makes the servers respond to chunk requests only while the result is positive, and subtracts from it.
 fn limit_chunk_bytes(cluster: &mut Cluster, byte_count: usize) -> Rc<Cell<usize>> {
     let remaining = Rc::new(Cell::new(byte_count));
     let result = remaining.clone();

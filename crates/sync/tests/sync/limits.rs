@@ -8,15 +8,19 @@ use handoff_types::{Epoch, Height, Peer, PublicKey, get_encoded_size};
 
 use crate::cluster::{CLIENT, Cluster, Node};
 
-/// Sends `message` 2,000 times to server 0 at one instant. Counts the answers other than `Busy`.
-fn count_answers(cluster: &mut Cluster, message: Message, get_peer: impl Fn(u8) -> Peer) -> usize {
+/// Sends `message` 2,000 times to server 0 at one instant. Counts the responses other than `Busy`.
+fn count_responses(
+    cluster: &mut Cluster,
+    message: Message,
+    get_peer: impl Fn(u8) -> Peer,
+) -> usize {
     let (now, bytes) = (cluster.get_time(), message.to_bytes());
     let Node { synchronizer, transport, .. } = &mut cluster.nodes[0];
     for index in 0..2000 {
         synchronizer.handle_message(&get_peer(index as u8), &bytes, now, transport).unwrap();
     }
-    let answers = transport.sent.drain(..).map(|(_, bytes)| Message::from_bytes(&bytes).unwrap());
-    answers
+    let responses = transport.sent.drain(..).map(|(_, bytes)| Message::from_bytes(&bytes).unwrap());
+    responses
         .filter(|message| !matches!(message, Message::Response { response: Response::Busy, .. }))
         .count()
 }
@@ -27,16 +31,20 @@ fn extra_identities_give_a_validator_no_extra_budget() {
     let validator = cluster.identities[1];
     let request = Request::Chunk { height: Height(0), id: ChunkId::ApplicationTable(0) };
     let get_peer = |index| Peer::new([PublicKey([index; 32]), validator]);
-    let answer_count = count_answers(&mut cluster, Message::Request { id: 1, request }, get_peer);
-    assert!((64..100).contains(&answer_count), "{answer_count}");
+    let response_count =
+        count_responses(&mut cluster, Message::Request { id: 1, request }, get_peer);
+    assert!((64..100).contains(&response_count), "{response_count}");
 }
 
 #[test]
 fn history_queries_use_the_shared_budget() {
     let get_peer = |index| Peer::new([PublicKey([index; 32])]);
-    let answer_count =
-        count_answers(&mut Cluster::new(1, 10), Message::HistoryQuery { sent_at_ms: 0 }, get_peer);
-    assert!((1..1000).contains(&answer_count), "{answer_count}");
+    let response_count = count_responses(
+        &mut Cluster::new(1, 10),
+        Message::HistoryQuery { sent_at_ms: 0 },
+        get_peer,
+    );
+    assert!((1..1000).contains(&response_count), "{response_count}");
 }
 
 #[test]

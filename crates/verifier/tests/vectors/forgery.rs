@@ -77,7 +77,7 @@ pub fn add_cofactor_point(signature: &ThresholdSignature) -> ThresholdSignature 
     join_points(&product.to_signature().compress(), &signature.0[48..])
 }
 
-/// Adds the field modulus to `x.c0` of `R`, which has no flag bits and so always has room for it.
+/// Adds the field modulus to `x.c0` of `R`, which has no flag bits and so always has capacity for it.
 pub fn add_modulus(mut signature: ThresholdSignature) -> ThresholdSignature {
     let modulus = hex::decode(MODULUS_HEX).expect("hex digits");
     let mut carry = false;

@@ -47,7 +47,7 @@ async fn the_light_client_leaves_a_paused_node_before_the_request_timeout() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_light_client_waits_for_a_slow_provider_although_another_has_answered() -> Result<()> {
+async fn the_light_client_waits_for_a_slow_provider_although_another_has_responded() -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     let node = cluster.get_node(0);
     let old_checkpoint = retry_request(async || node.get_checkpoint().await).await?;

@@ -1,6 +1,6 @@
 //! Getting commits from another validator while a leader withholds its proposals from this one.
 //!
-//! The answer to a probe may commit a block that this node has not received. Its sender then proves
+//! The response to a probe may commit a block that this node has not received. Its sender then proves
 //! that it is ahead of every other source, so this node subscribes to it, and keeps probing. The
 //! proposals may also be late because this node's link is full, so it has one subscription at a time.
 
@@ -100,7 +100,7 @@ impl Feed {
     /// Returns whether to probe although blocks commit: they come from a subscription, or chain time
     /// has fallen behind by another `max_lag`, as it does if a leader sends them ever later.
     pub fn poll_probe(&mut self, chain_time_ms: u64, max_lag: Duration, now: Duration) -> bool {
-        // A source's last pages, and the next source's answer, follow the end of its subscription.
+        // A source's last pages, and the next source's response, follow the end of its subscription.
         self.source.take_if(|source| now >= source.renewed_at + 2 * SUBSCRIPTION_DURATION);
         self.former_sources.remove_expired(2 * SUBSCRIPTION_DURATION, now);
         if self.lag.measure_growth(chain_time_ms, now) >= max_lag {

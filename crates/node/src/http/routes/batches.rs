@@ -204,7 +204,7 @@ impl Api {
             self.describe_stale_submission()
         } else {
             let (length, queued_count) = (transactions.len(), submissions.count_unresolved());
-            match submissions.intake.reserve_room(length, queued_count, list_senders, now) {
+            match submissions.intake.reserve_capacity(length, queued_count, list_senders, now) {
                 None => self.delay_submission(describe_full_queue()),
                 reservation => return Ok(reservation),
             }

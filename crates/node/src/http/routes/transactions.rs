@@ -122,13 +122,13 @@ impl Api {
             });
         }
         self.latencies.record_commits(self.node.get_time().wall_ms, latency, commit_count);
-        let unanswered = ids.iter().zip(&results).filter(|(_, result)| result.is_none());
-        let unanswered_ids: Vec<_> = unanswered.map(|(id, _)| *id).collect();
+        let unresolved = ids.iter().zip(&results).filter(|(_, result)| result.is_none());
+        let unresolved_ids: Vec<_> = unresolved.map(|(id, _)| *id).collect();
         let mut outcomes =
-            self.find_outcomes(&unanswered_ids, required_log_size, &barrier).await.into_iter();
+            self.find_outcomes(&unresolved_ids, required_log_size, &barrier).await.into_iter();
         let complete_result = |result: Option<_>| {
             let result = result.or_else(|| outcomes.next());
-            let result: Result<_> = result.expect("each unanswered id has an outcome");
+            let result: Result<_> = result.expect("each unresolved id has an outcome");
             result.map_err(|error| self.delay_submission(error))
         };
         results.into_iter().map(complete_result).collect()

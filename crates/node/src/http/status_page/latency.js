@@ -28,7 +28,7 @@ export function renderLatency({
 }) {
   const [left, right, top, bottom] = [52, getElement("latency").clientWidth - 2, 10, 176];
   const startMs = nowMs - WINDOW_MS;
-  const samples = (latency.value?.samples ?? []).filter((it) => it.timestamp_ms >= startMs);
+  const samples = (latency.value?.samples ?? []).filter((sample) => sample.timestamp_ms >= startMs);
   const scaleMs = 100 * Math.ceil(Math.max(1, ...samples.map((sample) => sample.max_ms)) / 100);
   /** @param {number} timeMs */
   const computeX = (timeMs) =>
@@ -78,7 +78,7 @@ export function renderLatency({
     createShape(
       "text",
       { x: right, y: bottom + 18, "text-anchor": "end" },
-      isReachable ? "Now" : "Last answer",
+      isReachable ? "Now" : "Last response",
     ),
   );
 }
