@@ -87,6 +87,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [The peer transport](decisions/peer-transport.md)
 - [Pipelined consensus: the design, and what went wrong on the way](decisions/pipelined-consensus.md)
 - [How a plan selects and begins a generation](decisions/plans-and-generations.md)
+- [Scripted scenarios detect the planted bugs in CI](decisions/planted-bug-scenarios.md)
 - [The campaign missed six liveness bugs](decisions/prolonged-faults.md)
 - [Pruning whole epochs](decisions/pruning-whole-epochs.md)
 - [`Ready` commits with the transcript](decisions/ready-before-endorsement.md)
@@ -459,6 +460,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A sender's second rotation overtook its first](bugs/second-rotation-overtook-first.md)
 - [A second leader with a slow clock stopped chain time for its whole term](bugs/second-slow-leader-held-chain-time.md)
 - [A second validator on one node looked healthy](bugs/second-validator-on-one-node.md)
+- [Seed 3707: a leader skips a candidate that only it has penalized](bugs/seed-3707-penalized-candidate.md)
 - [Seed 569 has a timeout under honest leaders](bugs/seed-569-disputed-handover.md)
 - [A seed's dial restored a path that drops large packets](bugs/seed-dial-skipped-padding.md)
 - [A malformed key file put its seed into the status](bugs/seed-in-parse-error.md)

@@ -60,6 +60,7 @@ pub use latency::{LatencySummary, Percentiles};
 pub use machine::{Hardware, MachineLoad};
 pub use model::{EpochRecord, Model, Stage};
 pub use network::{Conditions, Content, Packet, Verdict};
+pub use prolonged_faults::run_prolonged_fault;
 pub use regions::{Regions, RegionsError};
 pub use resources::{MAX_RETAINED_BYTES, Usage};
 pub use sharder::create_shards;

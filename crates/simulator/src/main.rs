@@ -51,10 +51,6 @@ struct Arguments {
     /// `info,handoff_dkg=debug`.
     #[arg(long)]
     log: Option<String>,
-    /// Enables a bug of planted_bugs/bugs.txt.
-    #[cfg(planted_bugs)]
-    #[arg(long, value_name = "NAME")]
-    planted_bug: Option<String>,
     #[command(flatten, next_help_heading = "With --regions or --reference")]
     study: Study,
 }
@@ -149,10 +145,6 @@ fn run_seeds(
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    #[cfg(planted_bugs)]
-    if let Some(name) = &arguments.planted_bug {
-        handoff_types::planted_bugs::ENABLED_BUG.get_or_init(|| name.clone());
-    }
     if let Some(filter) = &arguments.log {
         let subscriber = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(filter));
         subscriber.without_time().with_target(false).with_ansi(false).init();

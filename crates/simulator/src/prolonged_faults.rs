@@ -73,7 +73,7 @@ struct Kind {
 }
 
 /// Runs the prolonged fault of `seed`, if it has one, and adds the run to `report`.
-pub(crate) fn run_prolonged_fault(seed: u64, report: &mut Report) -> Result<(), Violation> {
+pub fn run_prolonged_fault(seed: u64, report: &mut Report) -> Result<(), Violation> {
     let remainders = (SEED_PERIOD - 2 * KINDS.len() as u64..).step_by(2);
     let mut kinds = KINDS.iter().zip(remainders);
     let Some((kind, _)) = kinds.find(|(_, remainder)| seed % SEED_PERIOD == *remainder) else {

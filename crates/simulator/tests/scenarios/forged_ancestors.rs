@@ -317,7 +317,9 @@ fn a_fetched_handover_does_not_give_a_leader_the_next_term() -> Outcome {
 fn a_leader_that_proposes_on_unknown_parents_is_replaced_within_a_second() -> Outcome {
     let mut leader = ScriptedLeader::start_term()?;
     let (started_at, height) = (leader.simulation.get_time(), leader.parent.height);
-    while leader.simulation.get_model().get_height() <= height {
+    while leader.simulation.get_model().get_height() <= height
+        && leader.simulation.get_time() < started_at + 2 * SECOND
+    {
         (1..5).for_each(|node| _ = leader.simulation.submit_transfers(node, 1));
         leader.propose_unvotable_block(Hash([7; 32]));
         leader.simulation.run_for(PROPOSAL_INTERVAL)?;
@@ -382,10 +384,31 @@ fn a_second_handover_does_not_clear_the_complaint_about_the_first() -> Outcome {
 
 #[test]
 fn repeated_and_regrouped_timeout_certificates_cost_bounded_work() -> Outcome {
-    [false, true].into_iter().try_for_each(check_repeated_justification)
+    check_repeated_justification(|_, _| {})?;
+    // With one group for each signer, the signature is the same and the certificate is not equal.
+    check_repeated_justification(|simulation, timeout| {
+        let validators = &simulation.get_model().get_current().validators;
+        let split_group = |(round, signers): &(Round, Signers)| {
+            let (round, indices) = (*round, signers.list(validators).unwrap());
+            indices.into_iter().map(move |index| (round, [index].into_iter().collect()))
+        };
+        timeout.groups = timeout.groups.iter().flat_map(split_group).collect();
+    })
 }
 
-fn check_repeated_justification(is_regrouped: bool) -> Outcome {
+/// All validators sign the certificate, so it is valid and differs from the one that the victim has.
+#[test]
+fn a_repeated_timeout_certificate_with_other_signers_costs_bounded_work() -> Outcome {
+    check_repeated_justification(|simulation, timeout| {
+        let (domains, round) =
+            (&simulation.get_model().get_current().domains, timeout.get_lock_round());
+        let message = encode_timeout_message(domains, timeout.term, round);
+        let votes = sign_with_nodes(simulation, simulation.get_node_count(), &message);
+        (timeout.groups, timeout.signature) = (vec![(round, votes.signers)], votes.signature);
+    })
+}
+
+fn check_repeated_justification(edit: fn(&Simulation, &mut TimeoutCertificate)) -> Outcome {
     const VALIDATOR_COUNT: usize = 16;
     /// What the network lets one validator have in the replica's mailbox.
     const MAILBOX_BYTES: usize = 4 << 20;
@@ -406,20 +429,14 @@ fn check_repeated_justification(is_regrouped: bool) -> Outcome {
     simulation.run_until(TIMEOUT, |_| capture.borrow().is_some())?;
     let (sender, next_leader, Certificates { highest, timeout, .. }) = capture.take().unwrap();
     let validators = simulation.get_model().get_current().validators.clone();
-    // With one group for each signer, the signature is the same and the certificate is not equal.
     let mut timeout = timeout.unwrap();
-    let split_group = |(round, signers): &(Round, Signers)| {
-        let (round, indices) = (*round, signers.list(&validators).unwrap());
-        indices.into_iter().map(move |index| (round, [index].into_iter().collect()))
-    };
-    if is_regrouped {
-        timeout.groups = timeout.groups.iter().flat_map(split_group).collect();
-    }
+    edit(&simulation, &mut timeout);
     let target = *highest.get_target();
     let header = Header {
         round: term.next().get_first_round(),
         proposer: validators.find_identity(&simulation.get_identity(sender)).unwrap(),
         parent: QuorumCertificate::from_block(target.epoch, target.round, target.block_hash),
+        payload_hash: Payload::default().compute_hash(),
         ..Header::default()
     };
     let mut message = create_proposal_message(header, Default::default());
