@@ -58,3 +58,19 @@ Commit `243818d` ran once for each rate, with seed 51361, on 32 cores. Each regi
 | 1% | 412 | 1,594 | 685 | 1,863 |
 
 So 0.1% meets its target, and **1% misses it** outside the handoffs. That window is not traced. Trace it before building shards: three copies should not all be late for over a second.
+
+## The trace of 1% loss
+
+Seed 40111 repeated that run with trace logs: a steady p50 of 354, a steady p99 of 479, a handoff p99 of 480 and a worst window of 1,070. The bad window followed a regular change of the leader.
+Churn had left one region with 13 validators, and so with one pair of gateways. That region got no block for 0.85 s, and `ss` showed why: the new leader's connections to both had small congestion windows.
+
+[The warm-up](cold-connections.md) opened each window once, and assumed that BBR keeps it. Under loss it does not, since BBR's restart during a loss recovery kept the recovery's reduced window.
+
+| Variant, 25 validators at 1%, seed 40112, one run each | Handoff p99 | Worst window |
+| --- | --- | --- |
+| Before | 532 | 534 |
+| No restart during a recovery, and a new warm-up when `TCP_INFO` shows under 100 packets, but only while the connection is idle | 552 | |
+| **The same on busy connections too,** with half of the free window | 449 | 462 |
+
+My first variant waited for an idle round trip, as the first warm-up had. But a connection that carries votes is never idle, and votes are too few to open its window. With the last variant, the share of windows
+under 100 packets fell from about 35% to about 15%. The rest are probably connections of observers, which get no warm-up. [The release's runs](release-runs.md) have the result with 70 validators.
