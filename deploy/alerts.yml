@@ -48,7 +48,7 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: Validator {{ $labels.account }} at {{ $labels.address }}, with stake {{ printf "%.0f" $value }}, is missing
+          summary: Validator {{ $labels.account }}{{ with $labels.name }} ({{ printf "%q" . }}){{ end }} at {{ $labels.address }}, with stake {{ printf "%.0f" $value }}, is missing{{ with $labels.contact }}; contact {{ printf "%q" . }}{{ end }}
           runbook: docs/operators/runbook.md#missing-validators
       - alert: HandoffDiskFilling
         expr: predict_linear(handoff_disk_available_bytes[6h], 7 * 86400) < 0
@@ -185,7 +185,7 @@ groups:
         for: 50s
         labels: { severity: warning }
         annotations:
-          summary: The handoff waits for validator {{ $labels.account }} at {{ $labels.address }}, with stake {{ printf "%.0f" $value }}
+          summary: The handoff waits for validator {{ $labels.account }}{{ with $labels.name }} ({{ printf "%q" . }}){{ end }} at {{ $labels.address }}, with stake {{ printf "%.0f" $value }}{{ with $labels.contact }}; contact {{ printf "%q" . }}{{ end }}
           runbook: docs/operators/runbook.md#late-handoff
       - alert: HandoffInvalidShares
         expr: handoff_dkg_has_invalid_shares == 1
@@ -224,11 +224,11 @@ groups:
           summary: "{{ $value | humanizePercentage }} of the stake has a protocol version that the node or its signer lacks, and it activates at 5/6"
           runbook: docs/operators/upgrades.md#upgrade-a-running-chain
       - alert: HandoffValidatorNotUpgraded
-        expr: max without (instance) (handoff_outdated_validator_stake and ignoring (account, address) handoff_upgraded_stake_ratio > 2 / 3)
+        expr: max without (instance) (handoff_outdated_validator_stake and ignoring (account, address, name, contact) handoff_upgraded_stake_ratio > 2 / 3)
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: Validator {{ $labels.account }} at {{ $labels.address }}, with stake {{ printf "%.0f" $value }}, has not upgraded
+          summary: Validator {{ $labels.account }}{{ with $labels.name }} ({{ printf "%q" . }}){{ end }} at {{ $labels.address }}, with stake {{ printf "%.0f" $value }}, has not upgraded{{ with $labels.contact }}; contact {{ printf "%q" . }}{{ end }}
           runbook: docs/operators/upgrades.md#upgrade-a-running-chain
       - alert: HandoffTrustExpired
         expr: handoff_is_trust_expired == 1

@@ -80,6 +80,25 @@ tests:
               summary: The handoff waits for validator bb at host:7400, with stake 500
               runbook: docs/operators/runbook.md#late-handoff
 
+  - name: A late handoff says whom to call
+    interval: 1m
+    input_series:
+      - series: handoff_late_validator_stake{account="bb",address="host:7400",reason="unreachable",name="North",contact="ops@north.example"}
+        values: 500x3
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: HandoffValidatorDelaysHandoff
+        exp_alerts:
+          - exp_labels:
+              severity: warning
+              account: bb
+              address: "host:7400"
+              name: North
+              contact: ops@north.example
+            exp_annotations:
+              summary: The handoff waits for validator bb ("North") at host:7400, with stake 500; contact "ops@north.example"
+              runbook: docs/operators/runbook.md#late-handoff
+
   - name: A disk of 1 TB with 400 GB free loses 73 GB a day
     interval: 1m
     input_series:

@@ -48,6 +48,15 @@ pub fn list_actions() -> Vec<(u64, Action)> {
     ]
 }
 
+/// Senders and the actions of version 6, which [`CHAIN`] decodes but does not execute.
+pub fn list_operator_actions() -> Vec<(u64, Action)> {
+    let metadata = Action::SetMetadata { name: "North".into(), contact: "a@b.example".into() };
+    vec![
+        (3, Action::SetOperator { operator: Some(derive_account(20)) }),
+        (20, Action::Operate { account: derive_account(3), action: metadata.into() }),
+    ]
+}
+
 pub fn list_entries() -> Vec<LogEntry> {
     CHAIN.history.iter().flat_map(|(_, executed)| executed.entries.clone()).collect()
 }

@@ -10,7 +10,7 @@ use handoff_types::{
     Block, Nonce, Payload, SharedPayload, Transaction, TransactionBody, decode, encode,
 };
 
-use crate::fixtures::{CHAIN, list_actions};
+use crate::fixtures::{CHAIN, list_actions, list_operator_actions};
 use crate::limit_allocation;
 
 fn load_chunks(chunks: impl IntoIterator<Item = Vec<u8>>) -> Option<Chain> {
@@ -70,7 +70,14 @@ pub fn list_transactions() -> Vec<Vec<u8>> {
             let body = TransactionBody { sender, nonce: Nonce(0), expires_at_ms, action };
             Transaction { body, signature: Default::default() }
         };
-        encode(&(index, list_actions().into_iter().map(build_transaction).collect::<Vec<_>>()))
+        encode(&(
+            index,
+            list_actions()
+                .into_iter()
+                .chain(list_operator_actions())
+                .map(build_transaction)
+                .collect::<Vec<_>>(),
+        ))
     };
     CHAIN.history.iter().zip(0..).map(build_seed).collect()
 }

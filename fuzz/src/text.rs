@@ -82,6 +82,10 @@ pub fn list_json() -> Vec<Vec<u8>> {
     let vectors: serde_json::Value =
         serde_json::from_str(include_str!("../../vectors/generations.json")).unwrap();
     seeds.push(encode_json(1, &vectors["histories"]["recovered"]));
+    let vectors: serde_json::Value =
+        serde_json::from_str(include_str!("../../vectors/operator.json")).unwrap();
+    let operations = vectors["entries"].as_array().unwrap().iter();
+    seeds.extend(operations.map(|vector| encode_json(0, &vector["entry"]["transaction"])));
     seeds.extend(entries.iter().take(8).map(|entry| encode_json(0, &entry.transaction)));
     seeds
 }

@@ -13,6 +13,7 @@ import { NodePool } from "./failover.js";
 import type { Handoff } from "./generation.js";
 import type { Heartbeat } from "./heartbeats.js";
 import type { Commit, Cursor, LogPage } from "./log.js";
+import type { ValidatorProfile } from "./operator.js";
 import { MAX_RECEIPT_PAGE_SIZE, type ReceiptPage } from "./page.js";
 import type { StateProof, StateValue } from "./state.js";
 import type { SignedMessage } from "./statement.js";
@@ -357,6 +358,12 @@ export class Client {
 
   async getAccount(account: string): Promise<AccountInfo> {
     return this.getJson(`/v1/accounts/${parseAccount(account)}`);
+  }
+
+  /** Returns each validator's operator key, name and contact, as one node reports them. */
+  async getValidatorProfiles(): Promise<ValidatorProfile[]> {
+    return (await this.getJson<{ profiles: ValidatorProfile[] }>("/v1/validators/profiles"))
+      .profiles;
   }
 
   /** Returns the present value of `key` in an application other than the ledger, without a proof. */

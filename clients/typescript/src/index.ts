@@ -17,6 +17,12 @@ export type { Heartbeat } from "./heartbeats.js";
 export * from "./light-client.js";
 export * from "./log.js";
 export {
+  MAX_CONTACT_BYTES,
+  MAX_NAME_BYTES,
+  type ValidatorProfile,
+  isAllowedForOperator,
+} from "./operator.js";
+export {
   type Deposit,
   MAX_RECEIPT_PAGE_SIZE,
   type PageRequest,

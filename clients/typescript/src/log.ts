@@ -32,6 +32,7 @@ const REJECTIONS = [
   "owner_changed_recently",
   "no_ownership_offer",
   "displacement_pending",
+  "not_operator",
 ] as const;
 
 export type Rejection = (typeof REJECTIONS)[number];

@@ -63,6 +63,7 @@ function computeMultiproofRoot(leaves: Leaf[], logSize: number, proof: Hex[]): H
 
 function involvesAccount({ transaction: { body } }: LogEntry, account: Hex): boolean {
   const { sender, action } = body;
+  if (action.type === "operate" && action.account === account) return true;
   return sender === account || (action.type === "transfer" && action.recipient === account);
 }
 

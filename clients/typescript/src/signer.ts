@@ -1,6 +1,6 @@
-/** Asynchronous signers: the platform's Ed25519, a key service or a hardware wallet. */
+/** External signers: the platform's Ed25519, a key service, a hardware module or an offline machine. */
 
-import { type Hex, concatBytes, createMalformedError, decodeHex } from "./encoding.js";
+import { type Hex, bytesToHex, concatBytes, createMalformedError, decodeHex } from "./encoding.js";
 import {
   type SigningDomain,
   type Transaction,
@@ -8,6 +8,7 @@ import {
   type TransferOptions,
   buildTransferBody,
   deriveAccount,
+  hasValidSignature,
   prepareTransaction,
 } from "./transaction.js";
 
@@ -42,14 +43,34 @@ export async function signTransactionAsync(
   signer: Signer,
   body: TransactionBody,
 ): Promise<Transaction> {
-  const { message, attachSignature } = prepareTransaction(domain, signer.account, body);
-  const signature = await signer.sign(message);
-  if (signature.length !== SIGNATURE_BYTES) {
-    throw createMalformedError(
-      `the signer returned ${signature.length} bytes, expected ${SIGNATURE_BYTES}`,
-    );
-  }
-  return attachSignature(signature);
+  const prepared = prepareTransaction(domain, signer.account, body);
+  return prepared.attachSignature(checkSignatureLength(await signer.sign(prepared.message)));
+}
+
+function checkSignatureLength(signature: Uint8Array): Uint8Array {
+  if (signature.length === SIGNATURE_BYTES) return signature;
+  throw createMalformedError(
+    `the signer returned ${signature.length} bytes, expected ${SIGNATURE_BYTES}`,
+  );
+}
+
+/** Returns the 32 bytes that the sender of `body` signs with plain Ed25519, for `attachSignature`. */
+export function computeSigningMessage(domain: SigningDomain, body: TransactionBody): Uint8Array {
+  return prepareTransaction(domain, body.sender, body).message;
+}
+
+/** Completes the transaction, unless `signature` is not its sender's for `computeSigningMessage`. */
+export function attachSignature(
+  domain: SigningDomain,
+  body: TransactionBody,
+  signature: Uint8Array,
+): Transaction {
+  const prepared = prepareTransaction(domain, body.sender, body);
+  const transaction = prepared.attachSignature(checkSignatureLength(signature));
+  if (hasValidSignature(domain, transaction)) return transaction;
+  throw createMalformedError(
+    `the signature is not that of message ${bytesToHex(prepared.message)} by key ${body.sender}`,
+  );
 }
 
 /** Like `signTransfer`, from the account of `signer`. */

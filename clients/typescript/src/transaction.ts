@@ -17,6 +17,12 @@ import {
   encodeString,
   hashTagged,
 } from "./encoding.js";
+import {
+  MAX_CONTACT_BYTES,
+  MAX_NAME_BYTES,
+  checkMetadataText,
+  isAllowedForOperator,
+} from "./operator.js";
 import { type Proposal, checkProposalForm, encodeProposal, readProposal } from "./proposal.js";
 
 export const MAX_REFERENCE_BYTES = 64;
@@ -40,6 +46,9 @@ const ACTION_TYPES = [
   "retract_vote",
   "accept_ownership",
   "application",
+  "set_operator",
+  "set_metadata",
+  "operate",
 ] as const;
 
 export interface ProvenKeys {
@@ -61,7 +70,11 @@ export type Action =
   | { type: "set_owner"; owner: Hex }
   | { type: "accept_ownership"; account: Hex }
   | { type: "vote" | "retract_vote"; proposal: Proposal }
-  | { type: "application"; work: number; data: Hex };
+  | { type: "application"; work: number; data: Hex }
+  | { type: "set_operator"; operator: Hex | null }
+  | { type: "set_metadata"; name: string; contact: string }
+  /** The sender is the operator of the validator that `account` owns. */
+  | { type: "operate"; account: Hex; action: Action };
 
 export interface TransactionBody {
   sender: Hex;
@@ -174,10 +187,22 @@ function encodeActionFields(action: Action): Uint8Array[] {
       const data = decodeHex("data", action.data);
       return [encodeInteger("work", action.work, 4), encodeInteger("data", data.length, 4), data];
     }
+    case "set_operator":
+      return action.operator === null
+        ? [Uint8Array.of(0)]
+        : [Uint8Array.of(1), decodeHex("operator", action.operator, 32)];
+    case "set_metadata":
+      return [encodeString(action.name), encodeString(action.contact)];
+    case "operate":
+      return [decodeHex("account", action.account, 32), ...encodeAction(action.action)];
   }
 }
 
-function readAction(reader: Reader): Action {
+function encodeAction(action: Action): Uint8Array[] {
+  return [Uint8Array.of(ACTION_TYPES.indexOf(action.type)), ...encodeActionFields(action)];
+}
+
+function readAction(reader: Reader, isNested = false): Action {
   const type = reader.readVariant(ACTION_TYPES);
   switch (type) {
     case "transfer":
@@ -213,6 +238,13 @@ function readAction(reader: Reader): Action {
       return { type, proposal: readProposal(reader) };
     case "application":
       return { type, work: reader.readNumber(4), data: reader.readHex(reader.readNumber(4)) };
+    case "set_operator":
+      return { type, operator: reader.readVariant([false, true]) ? reader.readHex(32) : null };
+    case "set_metadata":
+      return { type, name: reader.readString(), contact: reader.readString() };
+    case "operate":
+      if (isNested) throw createMalformedError("an operate action contains another");
+      return { type, account: reader.readHex(32), action: readAction(reader, true) };
   }
 }
 
@@ -221,8 +253,7 @@ export function encodeTransactionBody(body: TransactionBody): Uint8Array {
     decodeHex("sender", body.sender, 32),
     encodeInteger("nonce", body.nonce, 8),
     encodeInteger("expires_at_ms", body.expires_at_ms, 8),
-    Uint8Array.of(ACTION_TYPES.indexOf(body.action.type)),
-    ...encodeActionFields(body.action),
+    ...encodeAction(body.action),
   );
 }
 
@@ -286,6 +317,19 @@ function checkLimit(name: string, actual: number, limit: number): void {
 
 function checkForm({ expires_at_ms, action }: TransactionBody): void {
   encodeInteger("expires_at_ms", expires_at_ms, EXPIRY_BYTES);
+  checkActionForm(action);
+}
+
+function checkActionForm(action: Action): void {
+  if (action.type === "operate") {
+    if (!isAllowedForOperator(action.action))
+      throw createMalformedError(`this ${action.action.type} action needs the owner key`);
+    checkActionForm(action.action);
+  }
+  if (action.type === "set_metadata") {
+    checkMetadataText("name", action.name, MAX_NAME_BYTES);
+    checkMetadataText("contact", action.contact, MAX_CONTACT_BYTES);
+  }
   if ("address" in action && !isDialableAddress(action.address)) {
     throw createMalformedError(`address is ${JSON.stringify(action.address)}, expected host:port`);
   }
@@ -363,35 +407,35 @@ function sampleNonce(): bigint {
 
 export function buildTransferBody(sender: Hex, options: TransferOptions): TransactionBody {
   const { recipient, amount, reference = "" } = options;
-  const nonce = options.nonce ?? sampleNonce();
   // A JavaScript caller may pass a `number`, which `String` rounds from 2^53 on.
   encodeInteger("amount", amount, 16);
-  encodeInteger("nonce", nonce, 8);
-  return {
-    sender,
-    nonce: String(nonce),
-    expires_at_ms: options.expiresAtMs ?? Date.now() + DEFAULT_LIFETIME_MS,
-    action: {
-      type: "transfer",
-      recipient: parseAccount(recipient, "recipient"),
-      amount: String(amount),
-      reference,
-    },
+  const action: Action = {
+    type: "transfer",
+    recipient: parseAccount(recipient, "recipient"),
+    amount: String(amount),
+    reference,
   };
+  return buildBody(sender, action, options);
+}
+
+/** Returns the body of any action, with a random nonce and the default expiry unless `options` has them. */
+export function buildBody(
+  sender: Hex,
+  action: Action,
+  options: Pick<TransferOptions, "nonce" | "expiresAtMs"> = {},
+): TransactionBody {
+  const { nonce = sampleNonce(), expiresAtMs = Date.now() + DEFAULT_LIFETIME_MS } = options;
+  // A JavaScript caller may pass a `number`, which `String` rounds from 2^53 on.
+  encodeInteger("nonce", nonce, 8);
+  return { sender, nonce: String(nonce), expires_at_ms: expiresAtMs, action };
 }
 
 /** Returns the body of an application transaction, for `signTransaction` or `signTransactionAsync`. */
 export function buildApplicationBody(sender: Hex, options: ApplicationOptions): TransactionBody {
-  const { data, work = 0, nonce = sampleNonce() } = options;
-  encodeInteger("nonce", nonce, 8);
+  const { data, work = 0 } = options;
   // A JavaScript caller may pass text, whose characters would be read as bytes.
   if (!(data instanceof Uint8Array)) throw createMalformedError("data must be a Uint8Array");
-  return {
-    sender,
-    nonce: String(nonce),
-    expires_at_ms: options.expiresAtMs ?? Date.now() + DEFAULT_LIFETIME_MS,
-    action: { type: "application", work, data: bytesToHex(data) },
-  };
+  return buildBody(sender, { type: "application", work, data: bytesToHex(data) }, options);
 }
 
 /**

@@ -13,7 +13,7 @@ interface Vectors {
   genesis_hash: string;
 }
 
-const files = ["governance.json", "account_fee.json", "application.json"].map(
+const files = ["governance.json", "account_fee.json", "application.json", "operator.json"].map(
   (name) => JSON.parse(readVectorFile(name)) as Vectors,
 );
 const seed = hexToBytes(transactionVectors.sender_seed);

@@ -53,6 +53,12 @@ pub struct MissingValidator {
     pub account: AccountId,
     pub stake: Stake,
     pub address: String,
+    /// The validator's own text, which nobody verifies. It is empty unless the validator has set it.
+    #[serde(default)]
+    pub name: String,
+    /// Likewise its own text, which says whom to call.
+    #[serde(default)]
+    pub contact: String,
     pub reason: AbsenceReason,
     /// How long this node has observed the absence. It counts from 0 again after a restart.
     pub missing_for_ms: u64,

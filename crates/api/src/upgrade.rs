@@ -55,4 +55,10 @@ pub struct OutdatedValidator {
     pub account: AccountId,
     pub stake: Stake,
     pub address: String,
+    /// The validator's own text, which nobody verifies. It is empty unless the validator has set it.
+    #[serde(default)]
+    pub name: String,
+    /// Likewise its own text, which says whom to call.
+    #[serde(default)]
+    pub contact: String,
 }

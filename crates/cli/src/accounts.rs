@@ -54,7 +54,7 @@ pub fn summarize_entries(entries: &[Entry]) -> Value {
         };
         json!({
             "position": entry.commit.position,
-            "type": json!(body.action)["type"],
+            "type": json!(body.action.get_inner_action())["type"],
             "outcome": entry.commit.outcome,
             "sender": body.sender,
             "recipient": recipient,

@@ -67,7 +67,8 @@ impl Prover {
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Generate the key of an account, which controls its balance and its stake
+    /// Generate the key of an account, which controls its balance and its stake, or an operator key
+    #[command(visible_alias = "generate-operator")]
     GenerateOwner {
         /// The key file to create
         #[arg(long, value_name = "FILE")]
@@ -91,7 +92,7 @@ pub enum Command {
         #[command(flatten)]
         config: ConfigPath,
         /// Show this file's account
-        #[arg(long, value_name = "FILE")]
+        #[arg(long, visible_alias = "operator-key", value_name = "FILE")]
         owner_key: Option<PathBuf>,
     },
     /// Write a node's newest public keys and their proofs, for a join or a rotation

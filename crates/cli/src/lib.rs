@@ -29,6 +29,7 @@ mod reachability;
 mod receipt_links;
 mod recovery;
 mod service;
+mod signature;
 mod signer;
 mod state;
 mod state_file;
@@ -110,13 +111,16 @@ enum ClientCommand {
     /// Join, leave or change a validator
     #[command(subcommand)]
     Validator(validator::Command),
-    /// Show proposals and limits, or vote as the owner of a validator
+    /// Show proposals and limits, or vote as the owner or the operator of a validator
     #[command(subcommand)]
     Governance(governance::Command),
     /// Send an amount to an account
     Transfer(transactions::Transfer),
     /// Pay each row of a CSV file exactly once
     Pay(pay::Pay),
+    /// Sign a transaction with an external Ed25519 signer, such as a hardware module
+    #[command(subcommand)]
+    Signature(signature::Command),
     /// Submit transactions that were signed with --output
     Submit {
         #[arg(required = true, value_name = "FILE")]
@@ -206,6 +210,7 @@ async fn run_client_command(command: ClientCommand, output: &Output) -> Result<(
         ClientCommand::Governance(command) => command.run_command(output).await,
         ClientCommand::Transfer(command) => command.run_command(output).await,
         ClientCommand::Pay(command) => command.run_command(output).await,
+        ClientCommand::Signature(command) => command.run_command(output),
         ClientCommand::Submit { files, reachability, nodes } => {
             transactions::submit_files(&files, &reachability, &nodes, output).await
         }

@@ -70,9 +70,13 @@ pub async fn preview_transaction(
     let mut result = json!({ "transaction": body, "sender_balance": balance, "fee": fee });
     if body.action.is_stake_change() {
         result["sender_pending_stake"] = json!(account.bonded_stake);
-        match body.action {
+        match body.action.get_inner_action() {
             Action::Withdraw { epoch } => result["effective_epoch"] = json!(epoch),
-            Action::Vote { .. } | Action::RetractVote { .. } | Action::SetOwner { .. } => {}
+            Action::Vote { .. }
+            | Action::RetractVote { .. }
+            | Action::SetOwner { .. }
+            | Action::SetOperator { .. }
+            | Action::SetMetadata { .. } => {}
             _ => {
                 let next = nodes.query(async |node| node.get_next_validators().await).await?;
                 result["effective_epoch"] = json!(next.pending.epoch);

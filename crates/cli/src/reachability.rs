@@ -82,7 +82,7 @@ impl ReachabilityCheck {
         nodes: &Nodes,
     ) -> Result<()> {
         let is_checked = matches!(
-            body.action,
+            body.action.get_inner_action(),
             Action::Join { .. } | Action::RotateKeys { .. } | Action::SetAddress { .. }
         );
         if self.skip_reachability_check || !is_checked {
@@ -102,10 +102,10 @@ impl ReachabilityCheck {
         let sets = nodes.query(async |node| node.get_next_validators().await).await?;
         let own_actions = batch
             .iter()
-            .filter(|other| other.body.sender == body.sender)
-            .map(|other| &other.body.action);
+            .filter(|other| other.body.get_principal() == body.get_principal())
+            .map(|other| other.body.action.get_inner_action());
         let is_own = |account: &AccountId| {
-            *account == body.sender
+            account == body.get_principal()
                 || own_actions.clone().any(|action| {
                     matches!(action, Action::AcceptOwnership { account: previous } if previous == account)
                 })
@@ -118,7 +118,7 @@ impl ReachabilityCheck {
         });
         let is_joining = own_actions.clone().any(|action| matches!(action, Action::Join { .. }));
         let result = match (
-            &body.action,
+            body.action.get_inner_action(),
             future_address.or(own_members.first().map(|member| &member.address)),
         ) {
             // The ledger rejects the change of any other sender.

@@ -35,6 +35,8 @@ fn summarize_validators(validators: &[MissingValidator]) -> Value {
             "address": it.address,
             "reason": it.reason,
             "missing_seconds": it.missing_for_ms / 1000,
+            "name": it.name,
+            "contact": it.contact,
         })
     };
     validators.iter().map(summarize_validator).collect()

@@ -1,5 +1,6 @@
 //! The commands that sign a transaction, or submit signed files.
 
+mod sending_key;
 mod submission;
 
 use std::path::PathBuf;
@@ -7,42 +8,45 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use handoff_client::api::Status;
 use handoff_client::{DEFAULT_EXPIRY, get_unix_time_ms};
-use handoff_node::files::{self, FileError, OwnerKeyFile, WriteMode, parse_recipient};
+use handoff_node::files::{self, FileError, WriteMode, parse_recipient};
 use handoff_types::{
     AccountId, Action, Amount, ChainId, Nonce, Randomness, SigningDomain, Transaction,
     TransactionBody,
 };
 use serde_json::json;
 
+use self::sending_key::SendingKey;
 use self::submission::submit_transactions;
 use crate::exit::Exit;
 use crate::genesis::read_json_files;
 use crate::nodes::Nodes;
 use crate::output::Output;
-use crate::passphrases::PassphrasePath;
 use crate::preview::{check_vote, preview_transaction};
 use crate::reachability::ReachabilityCheck;
+use crate::signature::UnsignedFile;
+
+/// The default of `max_expiry_ms`, since an external signer takes several manual steps.
+const EXTERNAL_KEY_EXPIRY_SECONDS: u64 = 300;
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("local_result").args(["output", "dry_run"]))]
 pub struct Sender {
-    /// The key of the sending account
-    #[arg(long, value_name = "FILE", env = "HANDOFF_OWNER_KEY")]
-    owner_key: PathBuf,
     #[command(flatten)]
-    passphrase: PassphrasePath,
+    key: SendingKey,
     /// The chain_name of the genesis file, with its suffix. Without it, the node is asked. With it,
     /// --output needs no network, and --genesis-hash binds the signature to that genesis
     #[arg(long, value_name = "NAME")]
     chain_name: Option<String>,
-    /// Write the signed transaction to this file instead of submitting it
+    /// Write the transaction to this file instead of submitting it
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
     /// Show the transaction, the sender's state and the effective epoch. Sign nothing
-    #[arg(long, conflicts_with = "output")]
+    #[arg(long)]
     dry_run: bool,
-    /// How long it may take to commit. Nodes refuse more than the chain's max_expiry_ms
-    #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_EXPIRY.as_secs() as u32)]
-    expiry_seconds: u32,
+    /// How long it may take to commit. The default is 60, or 300 with --external-key. Nodes refuse
+    /// more than the chain's max_expiry_ms
+    #[arg(long, value_name = "SECONDS")]
+    expiry_seconds: Option<u32>,
     /// The expiry as Unix time, for a transaction that is submitted long after it is signed
     #[arg(long, value_name = "MILLISECONDS", conflicts_with = "expiry_seconds")]
     expires_at_ms: Option<u64>,
@@ -63,11 +67,15 @@ impl Sender {
         default_chain_name: Option<String>,
         output: &Output,
     ) -> Result<()> {
-        let key = OwnerKeyFile::unlock(&self.owner_key, &mut self.passphrase.build_source())?
-            .derive_signing_key();
-        let default_expiry_ms = get_unix_time_ms() + u64::from(self.expiry_seconds) * 1000;
+        let (sender, key) = self.key.unlock_key()?;
+        let action =
+            self.key.wrap_action(sender, action, self.output.is_some(), &self.nodes).await?;
+        let default_seconds =
+            if key.is_some() { DEFAULT_EXPIRY.as_secs() } else { EXTERNAL_KEY_EXPIRY_SECONDS };
+        let expiry_seconds = self.expiry_seconds.map_or(default_seconds, u64::from);
+        let default_expiry_ms = get_unix_time_ms() + expiry_seconds * 1000;
         let body = TransactionBody {
-            sender: key.get_public_key(),
+            sender,
             nonce: self.nonce.unwrap_or_else(|| Nonce(Randomness::from_os().sample_u64())),
             expires_at_ms: self.expires_at_ms.unwrap_or(default_expiry_ms),
             action,
@@ -85,9 +93,11 @@ impl Sender {
             }
         };
         let chain_id = ChainId::from_name(&chain_name);
-        if let Action::Join { keys, .. } | Action::RotateKeys { keys } = &body.action {
-            keys.verify(&chain_id, &body.sender).map_err(|_| {
-                let (account, advice) = (body.sender, "run `handoff keys prove` for them");
+        if let Action::Join { keys, .. } | Action::RotateKeys { keys } =
+            body.action.get_inner_action()
+        {
+            keys.verify(&chain_id, body.get_principal()).map_err(|_| {
+                let (account, advice) = (body.get_principal(), "run `handoff keys prove` for them");
                 let message =
                     format!("the keys are not proved for account {account} on this chain");
                 Exit::InvalidInput.create_error(format!("{message}; {advice}"))
@@ -102,6 +112,11 @@ impl Sender {
         };
         if let Some(path) = self.output {
             let domain = select_domain(status.as_ref(), self.nodes.get_configured_genesis_hash());
+            let Some(key) = key else {
+                let file = UnsignedFile { chain_name, genesis_hash: domain.genesis_hash, body };
+                files::write_json(&path, &file, WriteMode::CreateNew)?;
+                return output.print_result(&file.describe_transaction(&path));
+            };
             let (id, transaction) = (body.compute_id(&chain_id), body.sign(domain, &key));
             files::write_json(&path, &transaction, WriteMode::CreateNew)?;
             return output.print_result(&json!({
@@ -121,7 +136,7 @@ impl Sender {
             )));
         }
         let domain = select_domain(status.as_ref(), self.nodes.require_genesis_hash()?);
-        let transaction = body.sign(domain, &key);
+        let transaction = body.sign(domain, &key.expect("an external key requires --output"));
         self.reachability.check_transaction(&transaction.body, &[], chain_id, &self.nodes).await?;
         let client = self.nodes.create_failover_client(status.as_ref())?;
         submit_transactions(vec![(None, transaction)], &chain_id, &client, output).await

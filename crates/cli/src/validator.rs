@@ -1,4 +1,4 @@
-//! `handoff validator`: stake changes, which the owner key signs. Each prints its effective epoch.
+//! `handoff validator`: stake changes, each of which prints its effective epoch, and profiles.
 
 use std::path::{Path, PathBuf};
 
@@ -10,6 +10,7 @@ use handoff_types::{
 use serde_json::json;
 
 use crate::keys::KeyProofFile;
+use crate::nodes::Nodes;
 use crate::output::{Output, print_progress};
 use crate::reachability::measure_round_trip;
 use crate::transactions::Sender;
@@ -101,6 +102,32 @@ pub enum Command {
         #[command(flatten)]
         sender: Sender,
     },
+    /// Name or revoke the operator key, which can rotate keys, set the address and the metadata, and
+    /// cast emergency votes, but cannot move funds
+    SetOperator {
+        /// The key's account, from `handoff keys generate-operator`. It replaces an earlier operator
+        #[arg(long, value_name = "ACCOUNT", value_parser = parse_account)]
+        #[arg(required_unless_present = "revoke")]
+        operator: Option<AccountId>,
+        /// Leave the validator without an operator
+        #[arg(long, conflicts_with = "operator")]
+        revoke: bool,
+        #[command(flatten)]
+        sender: Sender,
+    },
+    /// Replace the validator's public name and contact, which other nodes show while it is missing
+    SetMetadata {
+        /// At most 64 bytes. It may be empty
+        #[arg(long, value_name = "TEXT")]
+        name: String,
+        /// Whom to call, in at most 128 bytes. It may be empty
+        #[arg(long, value_name = "TEXT")]
+        contact: String,
+        #[command(flatten)]
+        sender: Sender,
+    },
+    /// Show each validator's operator key, name and contact
+    Profiles(Nodes),
 }
 
 async fn check_connectivity(keys_path: &Path, address: String, output: &Output) -> Result<()> {
@@ -137,6 +164,16 @@ impl Command {
             }
             Self::AcceptOwnership { account, sender } => {
                 (sender, Action::AcceptOwnership { account }, None)
+            }
+            Self::SetOperator { operator, sender, .. } => {
+                (sender, Action::SetOperator { operator }, None)
+            }
+            Self::SetMetadata { name, contact, sender } => {
+                (sender, Action::SetMetadata { name, contact }, None)
+            }
+            Self::Profiles(nodes) => {
+                let profiles = nodes.query(async |node| node.get_validator_profiles().await);
+                return output.print_result(&profiles.await?);
             }
             Self::Leave(sender) => (sender, Action::Leave {}, None),
             Self::SetStake { stake, sender } => (sender, Action::SetStake { stake }, None),

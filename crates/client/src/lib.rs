@@ -28,4 +28,4 @@ pub use light::{
     VerifiedPage, VerifiedValue,
 };
 pub use node::{NodeClient, Protocol};
-pub use signing::{DEFAULT_EXPIRY, get_unix_time_ms, sign_action};
+pub use signing::{DEFAULT_EXPIRY, build_body, get_unix_time_ms, sign_action};

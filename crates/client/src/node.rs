@@ -446,6 +446,10 @@ impl NodeClient {
         self.get_json("/v1/validators/next").await
     }
 
+    pub async fn get_validator_profiles(&self) -> Result<handoff_api::ValidatorProfiles> {
+        self.get_json("/v1/validators/profiles").await
+    }
+
     pub async fn get_governance(&self) -> Result<handoff_api::GovernanceInfo> {
         self.get_json("/v1/governance").await
     }

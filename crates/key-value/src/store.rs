@@ -126,7 +126,7 @@ impl Execution for KeyValueStore {
         if self.rows.find_balance(&body.sender).is_none()
             && !self.staking.is_owner_action(context, body)
         {
-            return Err(Refusal::UnknownSender(body.sender));
+            return Err(Refusal::from_unknown_sender(body));
         }
         match &body.action {
             Action::Application { data, .. } => {

@@ -169,6 +169,24 @@ fn stake_is_bonded_from_the_map_and_returns_to_it_also_after_a_restart() {
     assert_eq!(restored.compute_checkpoint(), chain.ledger.compute_checkpoint());
 }
 
+#[test]
+fn an_operator_acts_for_its_validator_after_a_restart_but_writes_no_key() {
+    let (chain, operator) = (&mut create_chain(ProtocolVersion::V6), 20);
+    let (account, address) = (derive_account(0), "moved.invalid:2".into());
+    let operation = Action::Operate { account, action: Action::SetAddress { address }.into() };
+    chain.commit_action(0, Action::SetOperator { operator: Some(derive_account(operator)) });
+    let chunks = chain.ledger.encode_chunks().map(Ok::<_, Infallible>);
+    chain.ledger = Chain::from_chunks::<KeyValueStore>(chunks).unwrap();
+    assert_eq!(
+        chain.commit_action(operator, operation.clone()),
+        Outcome::StakeChanged { effective_epoch: Epoch(1) }
+    );
+    let refusal = find_refusal(chain, operator, build_action(vec![build_put("a", "1")]));
+    assert_eq!(refusal, Refusal::UnknownSender(derive_account(operator)));
+    chain.commit_action(0, Action::SetOperator { operator: None });
+    assert_eq!(find_refusal(chain, operator, operation), Refusal::NotOperator(account));
+}
+
 /// Returns the content of `vectors/state_proofs.json`, and checks each case.
 fn generate_proof_vectors() -> Value {
     let chain = &mut create_chain(ProtocolVersion::V6);

@@ -178,7 +178,7 @@ impl Ledger {
         let balance = match self.accounts.find_account(&body.sender) {
             Some((_, balance)) => balance,
             None if self.staking.has_owner(context.epoch_state, &body.sender) => Amount(0),
-            None => return Err(Refusal::UnknownSender(body.sender)),
+            None => return Err(Refusal::from_unknown_sender(body)),
         };
         if balance < fee { Err(Refusal::UnpaidFee { balance, fee }) } else { Ok(()) }
     }

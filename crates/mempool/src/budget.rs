@@ -238,6 +238,7 @@ impl FeeBudget {
             Err(
                 Refusal::UnpaidFee { .. }
                 | Refusal::UnknownSender(_)
+                | Refusal::NotOperator(_)
                 | Refusal::FreeEntryLimit { .. },
             ) if !can_omit => {}
             Err(Refusal::UnpaidFee { .. }) => return Err(Omission::SenderExhausted),

@@ -25,6 +25,7 @@ mod metrics;
 mod participation;
 mod preflight;
 mod process;
+mod profiles;
 mod resources;
 mod runtime;
 mod signer_commands;
@@ -44,6 +45,7 @@ pub use key_source::{list_identities, seal_keys};
 pub use logging::{LogFormat, LogGuard, init_formatted_logging, init_logging};
 pub use preflight::check_start;
 pub use process::{abort_on_panic, write_final_output};
+pub use profiles::list_profiles;
 pub use runtime::{Hooks, NodeError, StartOptions, WrapActors, run_application_node, run_node};
 pub use signer_commands::{
     fetch_signer_status, fetch_signer_votes, get_node_name, list_signer_nodes, promote_standby,

@@ -28,7 +28,7 @@ pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 /// A handoff's window runs from its freeze until this long after its switch.
 const HANDOFF_WINDOW_MS: u64 = 2000;
 
-type StakeFamily = Family<[(&'static str, String); 3], Gauge<f64, AtomicU64>>;
+type StakeFamily = Family<[(&'static str, String); 5], Gauge<f64, AtomicU64>>;
 type CounterFamily = Family<[(&'static str, &'static str); 1], Counter>;
 type HistogramFamily = Family<[(&'static str, &'static str); 1], Histogram>;
 
@@ -231,11 +231,13 @@ impl Metrics {
 
 fn build_stake_family(validators: &[MissingValidator]) -> StakeFamily {
     let family = StakeFamily::default();
-    for MissingValidator { account, stake, address, reason, .. } in validators {
+    for MissingValidator { account, stake, address, name, contact, reason, .. } in validators {
         let labels = [
             ("account", account.to_string()),
             ("address", address.clone()),
             ("reason", reason.get_name().into()),
+            ("name", name.clone()),
+            ("contact", contact.clone()),
         ];
         family.get_or_create(&labels).set(stake.0 as f64);
     }
@@ -279,7 +281,7 @@ fn register_protocol(registry: &mut Registry, node: &Node, status: &ReplicaStatu
     }
     let family = Family::<_, Gauge<f64, AtomicU64>>::default();
     for validator in protocol.upgrade.into_iter().flat_map(|upgrade| upgrade.outdated_validators) {
-        let labels = [("account", validator.account.to_string()), ("address", validator.address)];
+        let labels = [("account", validator.account.to_string()), ("address", validator.address), ("name", validator.name), ("contact", validator.contact)];
         family.get_or_create(&labels).set(validator.stake.0 as f64);
     }
     registry.register("outdated_validator_stake", "The stake of each validator that lacks the next version", family);

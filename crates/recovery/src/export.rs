@@ -6,6 +6,7 @@
 
 use std::path::Path;
 
+use handoff_api::ValidatorProfile;
 use handoff_chain::{Application, Snapshot};
 use handoff_node::files::{
     Config, FileError, WriteMode, read_genesis, write_balances, write_json, write_public_file,
@@ -55,6 +56,7 @@ struct ValidatorsFile<'a> {
     frozen_set: Option<&'a [Validator]>,
     pending_set: Vec<&'a Validator>,
     unbonding: Vec<UnbondingStake>,
+    profiles: Vec<ValidatorProfile>,
 }
 
 fn summarize_governance(state: &Snapshot) -> Option<GovernanceSummary> {
@@ -166,6 +168,7 @@ pub fn export_state<A: Application>(
             .into_iter()
             .map(|(account, amount)| UnbondingStake { account, amount })
             .collect(),
+        profiles: handoff_node::list_profiles(&chain),
     };
     write_json(&output_directory.join("validators.json"), &file, WriteMode::CreateNew)?;
     let parameters_path = output_directory.join("parameters.toml");

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::ExecutionContext;
-use handoff_types::{AccountId, EpochState, Metadata, Outcome};
+use handoff_types::{AccountId, Epoch, EpochState, Metadata, Outcome};
 
 use crate::Staking;
 
@@ -31,6 +31,17 @@ impl Staking {
     /// Returns `None` if the validator of `owner` has neither an operator nor metadata.
     pub fn get_profile(&self, state: &EpochState, owner: &AccountId) -> Option<&Profile> {
         self.state.extension.profiles.get(owner).filter(|_| self.has_validator(state, owner))
+    }
+
+    /// Like [`Self::get_profile`], for the member that the set of `epoch` names `account`.
+    pub fn get_member_profile(
+        &self,
+        state: &EpochState,
+        epoch: Epoch,
+        account: AccountId,
+    ) -> Option<&Profile> {
+        let owner = self.get_owners().changed_owners.get(&(epoch, account));
+        self.get_profile(state, owner.unwrap_or(&account))
     }
 
     /// Returns each profile after its validator's present owner.

@@ -1,10 +1,8 @@
 //! What a validator's operator key may do, and the text with which a validator describes itself.
 
-use std::fmt::{self, Display, Formatter};
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_CONTACT_BYTES, MAX_NAME_BYTES};
 use crate::{AccountId, Action, Proposal, TransactionBody, TransactionError};
@@ -13,32 +11,12 @@ use crate::{AccountId, Action, Proposal, TransactionBody, TransactionError};
 const OPERATE_TAG: u8 = 14;
 
 /// A validator's own description. Nobody verifies it, and two validators may have the same name.
-#[derive(
-    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Metadata {
     /// At most 64 bytes. It may be empty.
     pub name: String,
     /// How to reach those who run the validator, in at most 128 bytes. It may be empty.
     pub contact: String,
-}
-
-impl Metadata {
-    pub fn is_empty(&self) -> bool {
-        self.name.is_empty() && self.contact.is_empty()
-    }
-}
-
-/// Both fields are quoted and escaped, so that neither can pass for a part of the message around it.
-impl Display for Metadata {
-    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        match (self.name.as_str(), self.contact.as_str()) {
-            (name, "") => write!(formatter, "{name:?}"),
-            ("", contact) => write!(formatter, "contact {contact:?}"),
-            (name, contact) => write!(formatter, "{name:?}, contact {contact:?}"),
-        }
-    }
 }
 
 /// Whether `character` can end a line, control a terminal or reorder the text around it. The ranges

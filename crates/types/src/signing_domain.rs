@@ -10,7 +10,7 @@
 
 use handoff_crypto::{Hash, Signature, SigningKey};
 
-use crate::{ChainId, Domain, Genesis, Transaction};
+use crate::{ChainId, Domain, Genesis, Transaction, TransactionBody, TransactionError};
 
 const FLAG_INDEX: usize = 63;
 const BOUND_FLAG: u8 = 0x80;
@@ -41,9 +41,17 @@ fn bind_digest(genesis_hash: &Hash, digest: &Hash) -> Hash {
 
 impl SigningDomain {
     pub(crate) fn sign_digest(&self, digest: &Hash, key: &SigningKey) -> Signature {
-        let Some(genesis_hash) = &self.genesis_hash else { return key.sign(&digest.0) };
-        let mut signature = key.sign(&bind_digest(genesis_hash, digest).0);
-        signature.0[FLAG_INDEX] |= BOUND_FLAG;
+        self.encode_signature(key.sign(&self.compute_message(digest).0))
+    }
+
+    fn compute_message(&self, digest: &Hash) -> Hash {
+        self.genesis_hash.map_or(*digest, |genesis_hash| bind_digest(&genesis_hash, digest))
+    }
+
+    fn encode_signature(&self, mut signature: Signature) -> Signature {
+        if self.genesis_hash.is_some() {
+            signature.0[FLAG_INDEX] |= BOUND_FLAG;
+        }
         signature
     }
 
@@ -64,6 +72,26 @@ impl SigningDomain {
     }
 }
 
+impl TransactionBody {
+    /// Returns the 32 bytes that an external signer signs with plain Ed25519 (RFC 8032).
+    pub fn compute_signing_message(&self, domain: impl Into<SigningDomain>) -> Hash {
+        let domain = domain.into();
+        domain.compute_message(&self.compute_digest(&domain.chain_id))
+    }
+
+    /// Completes the transaction with its sender's `signature` of [`Self::compute_signing_message`] in
+    /// the same `domain`. It fails unless a node would accept the form and the signature.
+    pub fn attach_signature(
+        self,
+        domain: impl Into<SigningDomain>,
+        signature: Signature,
+    ) -> Result<Transaction, TransactionError> {
+        let domain = domain.into();
+        let transaction = Transaction { body: self, signature: domain.encode_signature(signature) };
+        Ok(transaction.verify(domain)?.into_transaction())
+    }
+}
+
 impl Transaction {
     /// Whether the signature claims to cover the genesis hash. This does not verify it.
     pub fn has_bound_signature(&self) -> bool {
@@ -78,6 +106,25 @@ mod tests {
         Action, HashedTransaction, Nonce, Randomness, TransactionBody, TransactionVerifier,
         verify_each_transaction,
     };
+
+    #[test]
+    fn an_attached_signature_must_be_the_senders_for_the_same_domain() {
+        let [key, other_key] = [1, 2].map(|byte| SigningKey::from_seed(&[byte; 32]));
+        let chain_id = ChainId::from_name("test");
+        let domains = [None, Some(Hash([1; 32]))]
+            .map(|genesis_hash| SigningDomain { chain_id, genesis_hash });
+        let (sender, action) = (key.get_public_key(), Action::Leave {});
+        let body = TransactionBody { sender, nonce: Nonce(0), expires_at_ms: 1, action };
+        for (domain, other_domain) in [(domains[0], domains[1]), (domains[1], domains[0])] {
+            let attach_signature = |key: &SigningKey, message_domain| {
+                let signature = key.sign(&body.compute_signing_message(message_domain).0);
+                body.clone().attach_signature(domain, signature)
+            };
+            assert_eq!(attach_signature(&key, domain), Ok(body.clone().sign(domain, &key)));
+            assert_eq!(attach_signature(&key, other_domain), Err(TransactionError::Signature));
+            assert_eq!(attach_signature(&other_key, domain), Err(TransactionError::Signature));
+        }
+    }
 
     #[test]
     fn every_verifier_accepts_both_signatures_and_refuses_another_genesis_or_flag() {

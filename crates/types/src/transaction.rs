@@ -599,14 +599,16 @@ impl LogEntry {
         self.transaction.count_application_bytes() + result_bytes
     }
 
-    /// Yields the sender, and the recipient of a transfer to another account.
+    /// Yields the sender, and another account that receives its transfer or that its `Operate` names.
     pub fn iter_accounts(&self) -> impl Iterator<Item = &AccountId> {
         let TransactionBody { sender, action, .. } = &self.transaction.body;
-        let recipient = match action {
-            Action::Transfer { recipient, .. } if recipient != sender => Some(recipient),
+        let other = match action {
+            Action::Transfer { recipient: other, .. } | Action::Operate { account: other, .. } => {
+                Some(other).filter(|other| *other != sender)
+            }
             _ => None,
         };
-        std::iter::once(sender).chain(recipient)
+        std::iter::once(sender).chain(other)
     }
 
     pub fn compute_leaf_hash(&self) -> Hash {

@@ -73,6 +73,8 @@ pub(crate) fn check_transaction(
 pub enum Refusal {
     #[error("sender {0} does not exist: it has never been credited and has no stake")]
     UnknownSender(AccountId),
+    #[error("the sender is not the operator of the validator of account {0}")]
+    NotOperator(AccountId),
     #[error("the sender's balance is {balance}, below the transaction fee of {fee}")]
     UnpaidFee { balance: Amount, fee: Amount },
     #[error(
@@ -104,6 +106,14 @@ pub enum Refusal {
 }
 
 impl Refusal {
+    /// An operator needs no account, so its refusal names the missing authorization instead.
+    pub fn from_unknown_sender(body: &TransactionBody) -> Self {
+        match body.action {
+            Action::Operate { account, .. } => Self::NotOperator(account),
+            _ => Self::UnknownSender(body.sender),
+        }
+    }
+
     /// Whether the cause is the sender or the recipient, and not the action's version or data.
     pub fn concerns_account(&self) -> bool {
         !matches!(

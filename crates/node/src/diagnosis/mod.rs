@@ -17,10 +17,11 @@ use handoff_engine::{RecoveryState, ReplicaStatus};
 use handoff_network::{Activity, Presence};
 use handoff_remote_signer::RemoteSigner;
 use handoff_types::{
-    AccountId, Amount, Epoch, PublicKey, Threshold, Time, Validator, ValidatorSet,
+    AccountId, Amount, Epoch, Metadata, PublicKey, Threshold, Time, Validator, ValidatorSet,
 };
 
 use crate::handle::Node;
+use crate::profiles::get_metadata;
 use crate::resources::Usage;
 use upgrade::UpgradeMonitor;
 pub(crate) use upgrade::describe_needed_upgrade;
@@ -145,10 +146,10 @@ struct Observation<'a> {
 }
 
 impl Observation<'_> {
-    /// Lists the absent members of `set`, and those for which `get_pending_ms` returns a duration.
+    /// Lists the absent members of the `set` of `epoch`, and those for which `get_pending_ms` returns a duration.
     fn list_missing_validators(
         &self,
-        set: &ValidatorSet,
+        (epoch, set): (Epoch, &ValidatorSet),
         get_pending_ms: impl Fn(&AccountId) -> Option<u64>,
     ) -> Vec<MissingValidator> {
         let describe_member = |Validator { account, stake, address, keys, .. }: &Validator| {
@@ -164,7 +165,17 @@ impl Observation<'_> {
             let refusal = (reason == AbsenceReason::Unreachable)
                 .then(|| self.node.network.get_refusal(&keys.identity_key))
                 .flatten();
-            Some(MissingValidator { account, stake, address, reason, missing_for_ms, refusal })
+            let Metadata { name, contact } = get_metadata(&self.replica.head_state, epoch, account);
+            Some(MissingValidator {
+                account,
+                stake,
+                address,
+                name,
+                contact,
+                reason,
+                missing_for_ms,
+                refusal,
+            })
         };
         let mut missing: Vec<_> = set.get_members().iter().filter_map(describe_member).collect();
         missing.sort_by_key(|validator| Reverse(validator.stake));
@@ -206,17 +217,19 @@ impl Observation<'_> {
         }
         let dkg = node.latest.dkg_status.borrow().clone();
         let gate = HandoffGate::from_status(&dkg, state.get_epoch(), true);
-        let (set, pending_accounts) = match gate {
-            HandoffGate::Dealings => (state.get_validators(), dkg.missing_dealers),
-            HandoffGate::Readiness => (state.get_next_validators()?, dkg.not_ready),
+        let current = (state.get_epoch(), state.get_validators());
+        let next = state.get_next_validators().map(|set| (state.get_epoch().next(), set));
+        let ((epoch, set), pending_accounts) = match gate {
+            HandoffGate::Dealings => (current, dkg.missing_dealers),
+            HandoffGate::Readiness => (next?, dkg.not_ready),
             HandoffGate::TranscriptCommit if !dkg.awaiting_connections.is_empty() => {
-                (state.get_next_validators()?, dkg.awaiting_connections)
+                (next?, dkg.awaiting_connections)
             }
-            HandoffGate::Endorsement => (state.get_validators(), dkg.missing_endorsers),
-            _ => (state.get_validators(), Vec::new()),
+            HandoffGate::Endorsement => (current, dkg.missing_endorsers),
+            _ => (current, Vec::new()),
         };
         // The lists of the DKG are in the order of their set, which is by account.
-        let missing_validators = self.list_missing_validators(set, |account| {
+        let missing_validators = self.list_missing_validators((epoch, set), |account| {
             pending_accounts.binary_search(account).ok().map(|_| delay_ms)
         });
         Some(LateHandoff {
@@ -335,7 +348,8 @@ impl DiagnosisMonitor {
         let missing_since = &self.missing_since;
         let observation =
             Observation { node, replica, now, loaded_at, own_activity, presences, missing_since };
-        let missing_validators = observation.list_missing_validators(set, |_| None);
+        let missing_validators =
+            observation.list_missing_validators((state.get_epoch(), set), |_| None);
         let address_warning = describe_unreachable_address(node, replica, &own_identities)
             .filter(|_| !has_old_state(own_activity));
         let mut diagnosis = Diagnosis {
@@ -407,7 +421,9 @@ impl DiagnosisMonitor {
             for validator in validators.iter().take(max_count) {
                 let (account, stake, reason) =
                     (validator.account, validator.stake.0, validator.reason.get_name());
-                tracing::warn!(%account, stake, address = validator.address, reason, "missing validator");
+                let [name, contact] = [&validator.name, &validator.contact]
+                    .map(|text| Some(text.as_str()).filter(|text| !text.is_empty()));
+                tracing::warn!(%account, stake, address = validator.address, reason, name, contact, "missing validator");
             }
         }
         (self.logged_kinds, self.logged_at) = (kinds, now);

@@ -6,11 +6,12 @@ use std::collections::BTreeSet;
 use handoff_api::{OutdatedValidator, ProtocolStatus, UpgradeProgress, UpgradeStage};
 use handoff_engine::ReplicaStatus;
 use handoff_types::{
-    ActivationStage, Amount, Epoch, EpochState, ProtocolVersion, PublicKey, Threshold, Transport,
-    Validator, VersionRange,
+    AccountId, ActivationStage, Amount, Epoch, EpochState, Metadata, ProtocolVersion, PublicKey,
+    Threshold, Transport, Validator, VersionRange,
 };
 
 use crate::handle::Node;
+use crate::profiles::get_metadata;
 
 /// Announcements expire with their epoch. Those of the previous one count here too, so that the
 /// progress does not fall to zero until they are repeated.
@@ -38,6 +39,7 @@ impl UpgradeMonitor {
         &self,
         members: impl IntoIterator<Item = &'a Validator>,
         find_versions: impl Fn(&PublicKey) -> Option<VersionRange>,
+        get_metadata: impl Fn(AccountId) -> Metadata,
     ) -> Option<UpgradeProgress> {
         let version = self.position.1.next();
         let (upgraded, mut outdated): (Vec<_>, Vec<_>) = members.into_iter().partition(|member| {
@@ -59,7 +61,14 @@ impl UpgradeMonitor {
             .map(|members| members.iter().map(|member| u128::from(member.stake.0)).sum::<u128>());
         let total_stake = upgraded_stake + outdated_stake;
         let describe_member = |Validator { account, stake, address, .. }: &Validator| {
-            OutdatedValidator { account: *account, stake: *stake, address: address.clone() }
+            let Metadata { name, contact } = get_metadata(*account);
+            OutdatedValidator {
+                account: *account,
+                stake: *stake,
+                address: address.clone(),
+                name,
+                contact,
+            }
         };
         Some(UpgradeProgress {
             version,
@@ -89,8 +98,10 @@ impl UpgradeMonitor {
             true => Some(VersionRange::SUPPORTED),
             false => node.network.find_versions(identity),
         };
-        let members = replica.head_state.list_pending_validators();
-        self.measure_progress(members, find_versions)
+        let (state, epoch) = (&replica.head_state, replica.view.get_effective_epoch());
+        self.measure_progress(state.list_pending_validators(), find_versions, |account| {
+            get_metadata(state, epoch, account)
+        })
     }
 }
 
@@ -172,12 +183,16 @@ mod tests {
             let index = members.iter().position(|member| member.account == *identity)?;
             Some(VersionRange::ending_at(ProtocolVersion(rows[index].3?)))
         };
-        assert_eq!(monitor.measure_progress(&members, find_versions), None);
+        let get_metadata =
+            |account: AccountId| Metadata { name: String::new(), contact: account.to_string() };
+        assert_eq!(monitor.measure_progress(&members, find_versions, get_metadata), None);
         for (member, (_, is_announced, was_announced, _)) in members.iter().zip(rows) {
             monitor.announced_identities.extend(is_announced.then_some(member.account));
             monitor.previous_identities.extend(was_announced.then_some(member.account));
         }
-        let progress = monitor.measure_progress(&members, find_versions).unwrap();
+        let progress = monitor.measure_progress(&members, find_versions, get_metadata).unwrap();
+        let largest = &progress.outdated_validators[0];
+        assert_eq!(largest.contact, largest.account.to_string());
         let outdated = progress.outdated_validators.iter().map(|validator| validator.stake.0);
         assert_eq!(Vec::from_iter(outdated), [29, 16, 8]);
         assert_eq!((progress.upgraded_stake, progress.required_stake), (Amount(7), Amount(50)));

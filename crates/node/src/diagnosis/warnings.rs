@@ -55,6 +55,24 @@ fn describe_absence(validators: &[MissingValidator], total_stake: Amount) -> Str
     format!("{subject} missing, with {percent:.1}% of the stake ({stake} of {total_stake})")
 }
 
+/// Names the largest validators that have metadata. Their text is quoted and escaped, so that it cannot
+/// pass for a part of the warning.
+fn describe_contacts(validators: &[MissingValidator]) -> String {
+    let describe_validator = |validator: &MissingValidator| match (
+        validator.name.as_str(),
+        validator.contact.as_str(),
+    ) {
+        ("", "") => None,
+        (text, "") | ("", text) => Some(format!("{text:?}")),
+        (name, contact) => Some(format!("{name:?} at {contact:?}")),
+    };
+    let contacts = validators.iter().filter_map(describe_validator).take(MAX_NAMED_VALIDATORS);
+    match Vec::from_iter(contacts).join(", ") {
+        text if text.is_empty() => text,
+        text => format!(", so contact {text}"),
+    }
+}
+
 fn describe_disk(usage: &DiskUsage) -> String {
     let [available, total] =
         [usage.available_bytes, usage.total_bytes].map(|bytes| bytes as f64 / 1e9);
@@ -165,9 +183,10 @@ pub(super) fn list_warnings(diagnosis: &Diagnosis) -> Vec<(WarningKind, String)>
     if let Some(late) = &diagnosis.late_handoff {
         let step = late.waiting_for.split(':').next().unwrap_or_default();
         let message = format!(
-            "the handoff is late, and still waits for {step}, {} after the freeze: {}",
+            "the handoff is late, and still waits for {step}, {} after the freeze: {}{}",
             format_duration(late.delay_ms),
-            describe_absence(&late.missing_validators, late.total_stake)
+            describe_absence(&late.missing_validators, late.total_stake),
+            describe_contacts(&late.missing_validators)
         );
         warnings.push((WarningKind::LateHandoff, message));
     }

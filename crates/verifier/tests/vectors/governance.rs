@@ -1,4 +1,4 @@
-//! `governance.json`, `account_fee.json` and `application.json`: the actions, outcomes and parameters that release 0.3.0 lacks.
+//! `governance.json`, `account_fee.json`, `application.json` and `operator.json`: the actions, outcomes and parameters that release 0.3.0 lacks.
 
 use handoff_api::Entry;
 use handoff_types::{
@@ -104,6 +104,34 @@ pub fn generate_application(genesis: Genesis) -> GovernanceVectors {
     build_vectors(genesis, results)
 }
 
+/// Returns the content of `operator.json`.
+pub fn generate_operator(genesis: Genesis) -> GovernanceVectors {
+    let (account, effective_epoch) = (derive_account(1), Epoch(1));
+    let metadata =
+        Action::SetMetadata { name: "Nörd \"1\"".into(), contact: "a@b.example".into() };
+    let keys = genesis.spec.validators[0].keys.clone().into();
+    let proposal = Box::new(Proposal::FreezeNow { epoch: Epoch(0) });
+    let own_results = [
+        Action::SetOperator { operator: Some(derive_account(2)) },
+        Action::SetOperator { operator: None },
+        metadata.clone(),
+        Action::SetMetadata { name: String::new(), contact: String::new() },
+    ]
+    .map(|action| (action, Outcome::Transferred));
+    let operations = [
+        (Action::RotateKeys { keys }, Outcome::StakeChanged { effective_epoch }),
+        (
+            Action::SetAddress { address: "node.example:7400".into() },
+            Outcome::Rejected(Rejection::NotOperator),
+        ),
+        (metadata, Outcome::Transferred),
+        (Action::Vote { proposal: proposal.clone() }, Outcome::ProposalPassed { effective_epoch }),
+        (Action::RetractVote { proposal }, Outcome::VoteRecorded),
+    ]
+    .map(|(action, outcome)| (Action::Operate { account, action: action.into() }, outcome));
+    build_vectors(genesis, own_results.into_iter().chain(operations))
+}
+
 fn build_vectors(
     genesis: Genesis,
     results: impl IntoIterator<Item = (Action, Outcome)>,
@@ -130,6 +158,7 @@ fn governance_encodings_are_unchanged_and_survive_their_json() {
     for (file_name, expected) in [
         ("governance.json", generate_governance(read_vectors("genesis.json"))),
         ("account_fee.json", generate_account_fee(read_vectors("genesis.json"))),
+        ("operator.json", generate_operator(read_vectors("genesis.json"))),
         ("application.json", generate_application(read_vectors("genesis.json"))),
     ] {
         let stored: GovernanceVectors = read_vectors(file_name);

@@ -4,6 +4,7 @@ use axum::extract::State;
 use axum::response::Response;
 use handoff_api::{
     Admission, DropWindow, GovernanceInfo, OpenProposal, OwnershipOffer, ScheduledParameters,
+    ValidatorProfiles,
 };
 use handoff_chain::Snapshot;
 use handoff_ledger::{Ledger, LedgerQueries};
@@ -11,6 +12,7 @@ use handoff_staking::Staking;
 use handoff_types::{Amount, Threshold};
 
 use crate::http::{ApiState, Result};
+use crate::list_profiles;
 
 fn describe_governance(state: &Snapshot) -> GovernanceInfo {
     let staking = Staking::find_in_snapshot(state).expect("the route requires the staking module");
@@ -62,4 +64,18 @@ fn describe_governance(state: &Snapshot) -> GovernanceInfo {
 pub async fn get_governance(State(api): ApiState) -> Result<Response> {
     let state = api.read_present_state().await?;
     api.run_blocking(move |api| api.encode_large_response(&describe_governance(&state))).await
+}
+
+/// Returns each validator's operator key, name and contact, from behind the read barrier.
+#[utoipa::path(
+    get,
+    path = "/v1/validators/profiles",
+    responses((status = 200, body = ValidatorProfiles, description = "The validators' profiles."))
+)]
+pub async fn get_validator_profiles(State(api): ApiState) -> Result<Response> {
+    let state = api.read_present_state().await?;
+    api.run_blocking(move |api| {
+        api.encode_large_response(&ValidatorProfiles { profiles: list_profiles(&state) })
+    })
+    .await
 }

@@ -132,7 +132,9 @@ pub(super) async fn route_request(api: &Arc<Api>, router: &Router, request: Requ
 fn build_application_router(state: &Snapshot) -> OpenApiRouter<Arc<Api>> {
     let mut router = OpenApiRouter::new();
     if Staking::find_in_snapshot(state).is_some() {
-        router = router.routes(routes!(governance::get_governance));
+        router = router
+            .routes(routes!(governance::get_governance))
+            .routes(routes!(governance::get_validator_profiles));
     }
     if state.get_application::<Ledger>().is_none() {
         return router

@@ -3,7 +3,9 @@
 /**
  * @typedef {{account: string, stake: string, address: string}} Member
  * @typedef {Member & {keys: object}} Validator
- * @typedef {Member & {reason: string, missing_for_ms: number}} MissingValidator
+ * @typedef {{name: string, contact: string}} Metadata
+ * @typedef {{profiles: (Metadata & {account: string})[]}} Profiles
+ * @typedef {Member & Metadata & {reason: string, missing_for_ms: number}} MissingValidator
  * @typedef {{epoch: number, validators: Validator[]}} ValidatorSet
  * @typedef {{frozen: ValidatorSet | null, pending: ValidatorSet}} NextValidators
  * @typedef {ValidatorSet & {phase: string, group_key: string, total_stake: string,
@@ -21,7 +23,8 @@
  *   ready_stake: string, ready_stake_required: string, phase: string}} DkgStatus
  * @typedef {{delay_ms: number, total_stake: string, missing_validators: MissingValidator[]}} LateHandoff
  * @typedef {{version: number, release: string, stage: string, upgraded_stake: string,
- *   required_stake: string, total_stake: string, outdated_validators: Member[]}} UpgradeProgress
+ *   required_stake: string, total_stake: string,
+ *   outdated_validators: (Member & Metadata)[]}} UpgradeProgress
  * @typedef {{active_version: number, upgrade: UpgradeProgress | null}} ProtocolStatus
  * @typedef {{protocol: ProtocolStatus, is_standby: boolean,
  *   chain_name: string, genesis_hash: string, software_version: string, is_ready: boolean,
@@ -48,7 +51,7 @@
  * @typedef {{status: Status, nowMs: number, isLive: boolean, isReachable: boolean,
  *   selectedEpoch: number, epochs: [number, Reading<Epoch>][], next: Reading<NextValidators>,
  *   latestEpochs: [number, Reading<Epoch>][], records: Map<number, Reading<Participation>>,
- *   latency: Reading<{samples: LatencySample[]}>}} View
+ *   profiles: Reading<Profiles>, latency: Reading<{samples: LatencySample[]}>}} View
  */
 
 /** A read barrier times out after 3 s, and the node then explains why. */

@@ -1,6 +1,6 @@
 // Elements and formats. Text reaches the page only as text nodes, never as markup.
 
-/** @import {Reading} from "./api.js" */
+/** @import {Metadata, Reading} from "./api.js" */
 /** @typedef {Node | string} Child */
 
 const MAX_UNSCROLLED_ROWS = 14;
@@ -50,6 +50,24 @@ export function createCopyButton(text, className = "short") {
   const button = createElement("button", `copy ${className}`, text);
   button.title = `Copy ${text}`;
   return button;
+}
+
+/** Inserts a column with each row's metadata after its account, if any row has some.
+ * @type {(headings: string[], rows: Child[][], metadata: (Metadata | undefined)[]) => HTMLElement} */
+export function createValidatorTable(headings, rows, metadata) {
+  if (!metadata.some((item) => item?.name || item?.contact)) return createTable(headings, rows);
+  /** @type {(item: Metadata | undefined) => HTMLElement} */
+  const createCell = (item) =>
+    createElement(
+      "span",
+      "metadata",
+      ...(item?.name ? [createElement("bdi", "", item.name)] : []),
+      ...(item?.contact ? [createCopyButton(item.contact, "contact")] : []),
+    );
+  return createTable(
+    headings.toSpliced(1, 0, "Name and contact"),
+    rows.map((cells, index) => cells.toSpliced(1, 0, createCell(metadata[index]))),
+  );
 }
 
 /** @param {[className: string, fraction: number][]} segments */

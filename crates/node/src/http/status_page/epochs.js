@@ -7,6 +7,7 @@ import {
   createElement,
   createReadingNotes,
   createTable,
+  createValidatorTable,
   formatDuration,
   formatInteger,
   formatShare,
@@ -93,7 +94,7 @@ export function renderTimeline({ status, latestEpochs: epochs, records, nowMs, i
 }
 
 /** @type {(view: View, epoch: Epoch) => HTMLElement} */
-function createValidatorTable({ status, isReachable }, epoch) {
+function createMemberTable({ status, isReachable, profiles }, epoch) {
   const hasStates = isReachable && epoch.epoch === status.local_epoch;
   const reasons = new Map(status.missing_validators.map((it) => [it.account, it.reason]));
   const validators = epoch.validators.toSorted((a, b) => Number(BigInt(b.stake) - BigInt(a.stake)));
@@ -109,7 +110,12 @@ function createValidatorTable({ status, isReachable }, epoch) {
       ...(hasStates ? [state] : []),
     ];
   });
-  return createTable(["Validator", "Stake", "Address", ...(hasStates ? ["State"] : [])], rows);
+  const metadata = new Map(profiles.value?.profiles.map((profile) => [profile.account, profile]));
+  return createValidatorTable(
+    ["Validator", "Stake", "Address", ...(hasStates ? ["State"] : [])],
+    rows,
+    validators.map(({ account }) => metadata.get(account)),
+  );
 }
 
 /** @param {View} view */
@@ -126,7 +132,7 @@ export function renderSelectedEpoch(view) {
   );
   const details = reading.value && [
     createElement("p", "muted", "Group key", createCopyButton(reading.value.group_key, "key")),
-    createValidatorTable(view, reading.value),
+    createMemberTable(view, reading.value),
   ];
   renderChildren("epoch", ...createReadingNotes(`epoch ${number}`, reading), ...(details ?? []));
 }

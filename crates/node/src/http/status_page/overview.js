@@ -6,7 +6,7 @@ import {
   createCopyButton,
   createElement,
   createReadingNotes,
-  createTable,
+  createValidatorTable,
   formatDuration,
   formatInteger,
   formatSentence,
@@ -113,7 +113,8 @@ function createMissingSections(title, validators, totalStake) {
     createElement("span", "failure", REASON_NAMES[reason] ?? reason),
     `for ${formatDuration(durationMs)}`,
   ]);
-  const table = createTable(["Validator", "Stake", "Address", "Reason", "Missing"], rows);
+  const headings = ["Validator", "Stake", "Address", "Reason", "Missing"];
+  const table = createValidatorTable(headings, rows, validators);
   return rows.length > 0
     ? [createElement("section", "", createElement("h2", "", title), table)]
     : [];
@@ -146,6 +147,8 @@ export function renderUpgrade({ status }) {
     `${formatInteger(stake)} (${formatShare(stake, total)})`,
     createCopyButton(address, "address"),
   ]);
+  const headings = ["Not upgraded", "Stake", "Address"];
+  const table = createValidatorTable(headings, rows, upgrade.outdated_validators);
   const title = `Upgrade to protocol version ${upgrade.version} (release ${upgrade.release})`;
   const section = createElement(
     "section",
@@ -153,7 +156,7 @@ export function renderUpgrade({ status }) {
     createElement("h2", "", title),
     createElement("p", "", `${share}, and ${STAGE_OUTLOOKS[upgrade.stage] ?? outlook}.`),
     createBar([["active", Math.min(Number(upgraded) / Number(required), 1)]]),
-    ...(rows.length > 0 ? [createTable(["Not upgraded", "Stake", "Address"], rows)] : []),
+    ...(rows.length > 0 ? [table] : []),
   );
   renderChildren("upgrade", section);
 }

@@ -17,6 +17,7 @@ import { renderParticipation } from "./participation.js";
 
 const EPOCH_COUNT = 6;
 const POLL_INTERVAL_MS = 500;
+const PROFILE_POLL_INTERVAL_MS = 5000;
 const MAX_RECORD_AGE_MS = 2000;
 const MAX_LIVE_BLOCK_AGE_MS = 1000;
 const COPY_NOTICE_MS = 1500;
@@ -27,6 +28,8 @@ let statusReading = {};
 let latency = {};
 /** @type {Reading<NextValidators>} */
 let next = {};
+/** @type {View["profiles"]} */
+let profiles = {};
 /** @type {Map<number, Reading<Epoch>>} */
 let epochReadings = new Map();
 /** @type {View["records"]} */
@@ -65,6 +68,7 @@ function renderPage() {
     latestEpochs: listReadings(status.local_epoch),
     records,
     next,
+    profiles,
     latency,
   };
   renderSummary(view);
@@ -139,6 +143,10 @@ async function refreshNextValidators() {
   next = await fetchReading("v1/validators/next", next);
 }
 
+async function refreshProfiles() {
+  profiles = await fetchReading("v1/validators/profiles", profiles);
+}
+
 /** @type {(refresh: () => Promise<void>, intervalMs: number) => Promise<void>} */
 async function startPolling(refresh, intervalMs) {
   await refresh().finally(() => setTimeout(() => startPolling(refresh, intervalMs), intervalMs));
@@ -167,4 +175,5 @@ document.addEventListener("click", ({ target }) => {
 await Promise.all([
   startPolling(refreshStatus, POLL_INTERVAL_MS),
   startPolling(refreshNextValidators, 2 * POLL_INTERVAL_MS),
+  startPolling(refreshProfiles, PROFILE_POLL_INTERVAL_MS),
 ]);
