@@ -155,6 +155,7 @@ async def run_stages(
 async def apply_load(arguments: argparse.Namespace, workload: Workload, run: Run, devnet: Devnet | None) -> None:
     client, timeout_s = workload.client, arguments.timeout_seconds
     workload.has_votes = not (devnet and arguments.upgrade_from)
+    workload.has_operators = bool(devnet and not arguments.upgrade_from)
     generators = [
         asyncio.create_task(workload.generate(workload.write_once, arguments.write_rate)),
         asyncio.create_task(workload.generate(workload.read_once, arguments.read_rate)),

@@ -9,7 +9,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 Json = dict[str, Any]
 
 ACTION_TYPES = ["transfer", "join", "leave", "set_stake", "rotate_keys", "set_address"]
-ACTION_TYPES += ["withdraw", "set_owner", "vote", "retract_vote", "accept_ownership"]
+ACTION_TYPES += ["withdraw", "set_owner", "vote", "retract_vote", "accept_ownership", "application"]
+ACTION_TYPES += ["set_operator", "set_metadata", "operate"]
 BOUND_FLAG = 0x80
 PROPOSAL_TYPES = ["drop", "remove", "admit", "set_parameters", "freeze_now", "require_bound_signatures"]
 REJECTION_REASONS = [
@@ -31,6 +32,7 @@ REJECTION_REASONS = [
     "owner_changed_recently",
     "no_ownership_offer",
     "displacement_pending",
+    "not_operator",
 ]
 PARAMETER_SIZES = {
     "epoch_duration_ms": 8,
@@ -146,9 +148,12 @@ def encode_proposal(proposal: Json) -> bytes:
 
 
 def encode_body(body: Json) -> bytes:
-    action = body["action"]
-    index = ACTION_TYPES.index(action["type"])
-    data = bytes.fromhex(body["sender"]) + struct.pack("<QQB", int(body["nonce"]), body["expires_at_ms"], index)
+    prefix = bytes.fromhex(body["sender"]) + struct.pack("<QQ", int(body["nonce"]), body["expires_at_ms"])
+    return prefix + encode_action(body["action"])
+
+
+def encode_action(action: Json) -> bytes:
+    data = bytes([ACTION_TYPES.index(action["type"])])
     if action["type"] == "transfer":
         amount = encode_integer(action["amount"], 16)
         return data + bytes.fromhex(action["recipient"]) + amount + encode_string(action["reference"])
@@ -167,6 +172,12 @@ def encode_body(body: Json) -> bytes:
         data += bytes.fromhex(action["account"])
     if "proposal" in action:
         data += encode_proposal(action["proposal"])
+    if "operator" in action:
+        data += b"\x01" + bytes.fromhex(action["operator"]) if action["operator"] else b"\x00"
+    if "name" in action:
+        data += encode_string(action["name"]) + encode_string(action["contact"])
+    if "action" in action:
+        data += encode_action(action["action"])
     return data
 
 

@@ -1,4 +1,4 @@
-"""The votes, admissions, owner changes and parameter changes of docs/operators/governance.md."""
+"""The votes, admissions, operators, owner changes and parameter changes of docs/operators/governance.md."""
 
 from .encoding import DEFAULT_EXTENSION, Json
 
@@ -6,6 +6,18 @@ VOTE_LIFETIME_MS = 7 * 24 * 60 * 60 * 1000
 MAX_VOTES_PER_OWNER = 8
 FREE_ENTRY_INTERVAL_MS = 60_000
 MAX_FREE_ENTRY_COUNT = 64
+OWNER_RESERVE_COUNT = 32
+OPERATOR_PROTOCOL_VERSION = 6
+
+
+def is_emergency(proposal: Json) -> bool:
+    return proposal["type"] in ("drop", "remove", "freeze_now")
+
+
+def is_allowed_for_operator(action: Json) -> bool:
+    if "proposal" in action:
+        return is_emergency(action["proposal"])
+    return action["type"] in ("rotate_keys", "set_address", "set_metadata")
 
 
 class Governance:
@@ -14,6 +26,7 @@ class Governance:
         self.admissions: dict[str, int] = {}
         self.owner_lock_ends_ms: dict[str, int] = {}
         self.ownership_offers: dict[str, str] = {}
+        self.operators: dict[str, str | None] = {}
         # The effective epoch, the old owner and the new owner of each owner change, oldest first.
         self.owner_changes: list[tuple[int, str, str]] = []
         # The timestamp of the vote that passed each epoch's `freeze_now` proposal.
@@ -24,12 +37,15 @@ class Governance:
         self.refill_times_ms: dict[str, int] = {}
 
     def consume_allowance(self, entry: Json) -> bool:
-        """Returns whether the sender of `entry` had a free entry left."""
-        sender, timestamp_ms = entry["transaction"]["body"]["sender"], entry["timestamp_ms"]
-        refill_time_ms = max(self.refill_times_ms.get(sender, 0), timestamp_ms) + FREE_ENTRY_INTERVAL_MS
-        if refill_time_ms > timestamp_ms + MAX_FREE_ENTRY_COUNT * FREE_ENTRY_INTERVAL_MS:
+        """Returns whether the validator for which `entry` acts had a free entry left for its sender."""
+        body, timestamp_ms = entry["transaction"]["body"], entry["timestamp_ms"]
+        owner, max_count = body["sender"], MAX_FREE_ENTRY_COUNT
+        if body["action"]["type"] == "operate":
+            owner, max_count = body["action"]["account"], max_count - OWNER_RESERVE_COUNT
+        refill_time_ms = max(self.refill_times_ms.get(owner, 0), timestamp_ms) + FREE_ENTRY_INTERVAL_MS
+        if refill_time_ms > timestamp_ms + max_count * FREE_ENTRY_INTERVAL_MS:
             return False
-        self.refill_times_ms[sender] = refill_time_ms
+        self.refill_times_ms[owner] = refill_time_ms
         return True
 
     def get_parameters(self, epoch: int) -> Json:
@@ -51,6 +67,12 @@ class Governance:
         self.owner_lock_ends_ms.pop(old_owner, None)
         self.owner_lock_ends_ms[new_owner] = timestamp_ms + VOTE_LIFETIME_MS
         self.votes = [vote for vote in self.votes if vote[0] != old_owner]
+        self.operators[old_owner] = self.operators[new_owner] = None
+
+    def set_operator(self, owner: str, operator: str | None) -> None:
+        if self.operators.get(owner) not in (None, operator):
+            self.votes = [vote for vote in self.votes if vote[0] != owner or not is_emergency(vote[1])]
+        self.operators[owner] = operator
 
     def advance_owner_changes(self, epoch: int) -> None:
         """Records that the set of `epoch` names each member by its present owner."""
@@ -62,7 +84,7 @@ class Governance:
         self.votes = [vote for vote in self.votes if vote[:2] != (owner, proposal)]
         return len(self.votes) < old_count
 
-    def add_vote(self, entry: Json, validators: list[Json]) -> bool:
+    def add_vote(self, entry: Json, validators: list[Json], protocol_version: int) -> bool:
         """Returns whether the vote in `entry` passes its proposal in `validators`."""
         body, timestamp_ms = entry["transaction"]["body"], entry["timestamp_ms"]
         owner, proposal = body["sender"], body["action"]["proposal"]
@@ -76,6 +98,8 @@ class Governance:
             and (subject["type"] != "drop" or subject["epoch"] > entry["epoch"])
         ]
         own_votes = [vote for vote in self.votes if vote[0] == owner]
+        if protocol_version >= OPERATOR_PROTOCOL_VERSION:
+            own_votes = [vote for vote in own_votes if is_emergency(vote[1]) == is_emergency(proposal)]
         if len(own_votes) == MAX_VOTES_PER_OWNER:
             self.votes.remove(own_votes[0])
         self.votes.append((owner, proposal, timestamp_ms))

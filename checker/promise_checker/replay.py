@@ -21,7 +21,7 @@ from .encoding import (
     encode_leaf,
     format_id,
 )
-from .governance import Governance
+from .governance import OPERATOR_PROTOCOL_VERSION, Governance, is_allowed_for_operator
 from .proofs import MerkleTree, hash_leaf, verify_ed25519_signature, verify_key_proofs
 from .record import Findings, Run
 
@@ -34,6 +34,7 @@ FEE_ACCOUNT = "00" * 32
 MAX_VALIDATORS = 1024
 FREE_ACCOUNT_COUNT = 1_100_000
 ACCOUNTS_PER_SUPPLY = 10**10
+PROFILE_ACTION_TYPES = ("set_operator", "set_metadata", "operate")
 
 Outcome = tuple[str, str | None, int | None]
 AccountState = tuple[int, int, list[tuple[int, int]]]
@@ -195,6 +196,28 @@ class Replay:
                 self.first_credit_positions.setdefault(action["recipient"], position)
             if expected != actual:
                 findings.require_equal("SUPPLY", "transfer outcome", expected, actual)
+        else:
+            self.execute_validator_action(entry, effective_epoch)
+        self.outcomes.append(SUCCESS if actual == SUCCESS else actual)
+
+    def execute_validator_action(self, entry: Json, effective_epoch: int) -> None:
+        findings, body, actual = self.findings, entry["transaction"]["body"], get_outcome(entry)
+        sender, action = body["sender"], body["action"]
+        if action["type"] in PROFILE_ACTION_TYPES:
+            is_active = self.get_protocol_version(entry) >= OPERATOR_PROTOCOL_VERSION
+            findings.require("PROOF", is_active, f"executed {action['type']} before its protocol version")
+        if action["type"] == "operate":
+            findings.require("PROOF", is_allowed_for_operator(action["action"]), "the action needs the owner key")
+            is_operator = self.is_operator(entry)
+            findings.require_equal("P4", "operator's authorization", is_operator, actual[1] != "not_operator")
+            if is_operator:
+                body = {"sender": action["account"], "action": action["action"]}
+                self.execute_validator_action(entry | {"transaction": {"body": body}}, effective_epoch)
+        elif action["type"] in PROFILE_ACTION_TYPES:
+            expected = SUCCESS if self.has_validator(sender, entry["epoch"]) else ("rejected", "not_validator", None)
+            findings.require_equal("P4", "profile change outcome", expected, actual)
+            if expected == SUCCESS and "operator" in action:
+                self.governance.set_operator(sender, action["operator"])
         elif action["type"] in ("withdraw", "vote", "retract_vote"):
             if entry["outcome"] == "success":
                 self.execute_decision(entry, effective_epoch)
@@ -205,7 +228,19 @@ class Replay:
             findings.require_equal("P4", "stake change outcome", SUCCESS if is_offer else expected, actual)
             if not reason:
                 self.execute_stake_change(entry, effective_epoch)
-        self.outcomes.append(SUCCESS if actual == SUCCESS else actual)
+
+    def get_protocol_version(self, entry: Json) -> int:
+        """Returns 0 for the epoch of a node that does not report its version."""
+        return int(self.run.epochs[entry["epoch"]].get("protocol_version", 0))
+
+    def has_validator(self, owner: str, current_epoch: int) -> bool:
+        epochs = range(max(current_epoch - 1, 0), current_epoch + 2)
+        return owner in self.pending or any(self.find_account(owner, epoch) for epoch in epochs)
+
+    def is_operator(self, entry: Json) -> bool:
+        """Returns whether the sender of an `operate` operates the validator that it names."""
+        sender, owner = entry["transaction"]["body"]["sender"], entry["transaction"]["body"]["action"]["account"]
+        return self.governance.operators.get(owner) == sender and self.has_validator(owner, entry["epoch"])
 
     def is_member(self, account: str, epoch: int) -> bool:
         return any(member["account"] == account for members in self.sets[epoch : epoch + 1] for member in members)
@@ -217,6 +252,10 @@ class Replay:
 
     def is_free(self, entry: Json) -> bool:
         sender, action = entry["transaction"]["body"]["sender"], entry["transaction"]["body"]["action"]
+        if action["type"] == "operate":
+            return self.is_operator(entry)
+        if action["type"] in PROFILE_ACTION_TYPES:
+            return self.has_validator(sender, entry["epoch"])
         if action["type"] in ("vote", "retract_vote"):
             return self.find_account(sender, entry["epoch"]) is not None
         if action["type"] == "withdraw" and len(self.sets) > entry["epoch"] + 1:
@@ -282,6 +321,8 @@ class Replay:
             self.governance.admissions.pop(sender, None)
             if not self.is_in_epoch_set(sender, entry["epoch"]):
                 self.governance.owner_lock_ends_ms.pop(sender, None)
+            if not self.has_validator(sender, entry["epoch"]):
+                self.governance.operators.pop(sender, None)
         self.changed_accounts.add(sender)
         displaced = self.select_displaced(entry)
         self.findings.require_equal("P4", "displaced validator", displaced, entry.get("displaced"))
@@ -304,7 +345,7 @@ class Replay:
             self.findings.require("P4", self.governance.remove_vote(sender, action["proposal"]), "no vote to retract")
         elif not self.find_account(sender, entry["epoch"]):
             self.findings.require("P4", False, "the voter is not a current validator")
-        elif self.governance.add_vote(entry, self.sets[entry["epoch"]]):
+        elif self.governance.add_vote(entry, self.sets[entry["epoch"]], self.get_protocol_version(entry)):
             expected = "passed", self.execute_proposal(entry, action["proposal"], effective_epoch)
         self.findings.require_equal("P4", "vote outcome", expected, (entry.get("vote"), entry.get("effective_epoch")))
 

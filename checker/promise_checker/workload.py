@@ -14,11 +14,13 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .client import Client, Endpoint
 from .encoding import Json, compute_chain_id, compute_id, format_id, get_account, sign_action
+from .governance import is_allowed_for_operator
 from .record import Exchange, Run
 
 MAX_IN_FLIGHT_PER_NODE = 32
 MAX_TASKS = 600
 OWN_ACCOUNT_COUNT = 8
+WRITE_WEIGHTS = {"transfer": 59, "resubmit": 20, "batch": 5, "stake": 5, "invalid": 5, "vote": 2, "profile": 4}
 REFERENCES = ["", "invoice 17", "é中\U0001f600", '<b>"\\\x00\n', "x" * 64]
 INVALID_PATHS = {
     "/v1/log/abc": "invalid_request",
@@ -52,6 +54,10 @@ class Workload:
         self.random = Random(f"workload {run.seed}")
         # False while the nodes run 0.3.0, which cannot decode a vote.
         self.has_votes = True
+        # It replaces the validators' operators, and the clients of earlier releases cannot decode its actions.
+        self.has_operators = False
+        # The key that this workload has last named for each owner. The chain may have another.
+        self.operator_keys: dict[str, Ed25519PrivateKey] = {}
         self.chain_id = compute_chain_id(run.genesis)
         self.max_expiry_ms: int = run.genesis["spec"]["parameters"]["max_expiry_ms"]
         seeds = [self.random.randbytes(32) for _ in range(OWN_ACCOUNT_COUNT)]
@@ -123,9 +129,7 @@ class Workload:
             await self.client.send_request(self.select_node(), "transaction", transaction_id)
 
     async def write_once(self) -> None:
-        kind = self.random.choices(["transfer", "resubmit", "batch", "stake", "invalid", "vote"], [63, 20, 5, 5, 5, 2])[
-            0
-        ]
+        kind = self.random.choices(list(WRITE_WEIGHTS), list(WRITE_WEIGHTS.values()))[0]
         node = self.select_node()
         if kind == "resubmit" and self.transactions:
             await self.submit(node, self.random.choice(self.transactions))
@@ -137,6 +141,8 @@ class Workload:
             await self.change_stake(node)
         elif kind == "vote" and self.has_votes:
             await self.cast_vote(node)
+        elif kind == "profile" and self.has_operators:
+            await self.change_profile(node)
         elif kind == "invalid":
             await self.send_invalid_request(node)
         else:
@@ -165,7 +171,26 @@ class Workload:
         action = {"type": self.random.choices(["vote", "retract_vote"], [9, 1])[0], "proposal": proposal}
         keys = [*self.list_validator_keys(), self.keys[-1]]
         for key in self.random.sample(keys, self.random.randint(1, min(len(keys), 8))):
-            self.spawn(self.submit_new(node, self.sign(key, action, 2_000)))
+            self.spawn(self.submit_new(node, self.sign_as_validator(key, action)))
+
+    def sign_as_validator(self, owner_key: Ed25519PrivateKey, action: Json) -> Json:
+        """Signs half of the actions that an operator may send with the last operator key of `owner_key`."""
+        owner = get_account(owner_key)
+        if owner in self.operator_keys and is_allowed_for_operator(action) and self.random.random() < 0.5:
+            return self.sign(self.operator_keys[owner], {"type": "operate", "account": owner, "action": action}, 2_000)
+        return self.sign(owner_key, action, 2_000)
+
+    async def change_profile(self, node: Endpoint) -> None:
+        """Sets metadata, revokes an operator, or names one with or without an account."""
+        key = self.random.choice([*self.list_validator_keys(), self.keys[-1]])
+        action: Json = {"type": "set_metadata", "name": self.random.choice(REFERENCES[:3]), "contact": '<b>"\\'}
+        if self.random.random() < 0.1:
+            action = {"type": "set_operator", "operator": None}
+        elif self.random.random() < 0.4:
+            new_key = Ed25519PrivateKey.from_private_bytes(self.random.randbytes(32))
+            operator_key = self.operator_keys[get_account(key)] = self.random.choice([new_key, *self.keys[1:3]])
+            action = {"type": "set_operator", "operator": get_account(operator_key)}
+        await self.submit_new(node, self.sign_as_validator(key, action))
 
     async def send_invalid_request(self, node: Endpoint) -> None:
         kind = self.random.choice(["path", "path", "signature", "expiry"])

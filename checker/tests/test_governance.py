@@ -32,7 +32,7 @@ def read_vectors(name: str) -> Json:
 def replay_log(
     steps: list[tuple[int, Json, Json]], timestamp_ms: int, transcript_log_size: int, account_fee: int = 0
 ) -> Replay:
-    """Each step is the index of a sender, its action, and the fields of its successful outcome."""
+    """Each step is the index of a sender, its action, and the fields of its outcome, which is a success by default."""
     genesis = read_vectors("genesis.json")
     spec = genesis["spec"]
     spec["validators"] = [spec["validators"][0] | {"account": account, "stake": "100"} for account in ACCOUNTS]
@@ -40,7 +40,7 @@ def replay_log(
     spec["parameters"]["account_fee"] = str(account_fee)
     balances = {ACCOUNTS[0]: "100"} if account_fee else {}
     epoch = {"epoch": 0, "phase": "key_committed", "start_timestamp_ms": 0, "freeze_timestamp_ms": FREEZE_MS}
-    epoch["freeze_position"] = transcript_log_size
+    epoch |= {"freeze_position": transcript_log_size, "protocol_version": 6}
     handoff = {"message": struct.pack("<220xQ72x", transcript_log_size).hex()}
     run = SimpleNamespace(genesis=genesis, balances=balances, epochs=[epoch], handoffs=[handoff], faults=[])
     replay, entries = Replay(cast(Run, run), Findings(), {}), []
@@ -48,13 +48,13 @@ def replay_log(
         transaction = encoding.sign_action(replay.chain_id, KEYS[sender], action, position, 9000)
         entry = {"id": encoding.compute_id(replay.chain_id, transaction["body"]), "position": position, "epoch": 0}
         entries.append(
-            entry | outcome | {"outcome": "success", "timestamp_ms": timestamp_ms, "transaction": transaction}
+            entry | {"outcome": "success", "timestamp_ms": timestamp_ms, "transaction": transaction} | outcome
         )
     replay.execute_log(entries)
     return replay
 
 
-@pytest.mark.parametrize("file_name", ["governance.json", "account_fee.json"])
+@pytest.mark.parametrize("file_name", ["governance.json", "account_fee.json", "operator.json"])
 def test_encodings_match_the_vectors(file_name: str) -> None:
     vectors, genesis = read_vectors(file_name), read_vectors("genesis.json")
     for vector in vectors["entries"]:
@@ -116,6 +116,23 @@ def test_only_the_new_owner_can_withdraw_after_it_accepts() -> None:
     replay = replay_log([*steps, (3, WITHDRAWAL, {"effective_epoch": 1})], LATE_MS, 3)
     assert "outside a late handoff" in replay.findings.messages[0]
     assert "stake change outcome" in replay_log(steps[1:], LATE_MS, 1).findings.messages[0]
+
+
+def test_operator_acts_only_until_its_revocation_which_ends_its_votes() -> None:
+    def list_messages(steps: list[tuple[int, Json, Json]]) -> str:
+        appointment: Json = {"type": "set_operator", "operator": encoding.get_account(KEYS[4])}
+        return "".join(replay_log([(0, appointment, {}), *steps], LATE_MS, 9).findings.messages)
+
+    vote: Json = {"type": "operate", "account": ACCOUNTS[0], "action": DROP}
+    revocation: tuple[int, Json, Json] = (0, {"type": "set_operator", "operator": None}, {})
+    votes = [(4, vote, RECORDED), (1, DROP, RECORDED)]
+    assert list_messages([*votes, (2, DROP, PASSED)]) == ""
+    assert list_messages([*votes, revocation, (2, DROP, RECORDED)]) == ""
+    assert "vote outcome" in list_messages([*votes, revocation, (2, DROP, PASSED)])
+    assert list_messages([revocation, (4, vote, {"outcome": "rejected", "reason": "not_operator"})]) == ""
+    assert "authorization" in list_messages([revocation, (4, vote, RECORDED)])
+    assert "authorization" in list_messages([(4, vote | {"account": ACCOUNTS[1]}, RECORDED)])
+    assert "owner key" in list_messages([(4, vote | {"action": {"type": "leave"}}, {"effective_epoch": 2})])
 
 
 def test_epoch_freezes_early_only_after_its_proposal_has_passed() -> None:
