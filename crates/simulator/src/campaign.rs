@@ -115,6 +115,9 @@ fn run_random_faults(
             let node = campaign.randomness.sample_index(campaign.simulation.get_node_count());
             campaign.simulation.submit_burst(node, campaign.randomness.sample_choice([60, 150]));
         }
+        if seed % 10 == 6 {
+            campaign.simulation.change_profiles(&mut campaign.randomness);
+        }
         if campaign.randomness.sample_chance(change_percent) {
             campaign.change_membership()?;
         }

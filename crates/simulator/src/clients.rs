@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use handoff_crypto::SigningKey;
 use handoff_engine::{PayloadInput, Resolution};
 use handoff_types::*;
 
 use crate::chain::GENESIS_TIME_MS;
 use crate::insolvent_clients::InsolventClient;
+use crate::operators::ProfileChanges;
 use crate::sampler::Sampler;
 use crate::simulation::Event;
 use crate::{NodeIndex, Simulation};
@@ -25,6 +27,7 @@ pub struct Clients {
     /// The share of the requests that also advance an insolvent client.
     pub insolvent_percent: usize,
     pub(crate) insolvent_client: Option<InsolventClient>,
+    pub(crate) profile_changes: ProfileChanges,
     nonce: u64,
     next_request_at: Duration,
 }
@@ -39,30 +42,35 @@ impl Clients {
 }
 
 impl Simulation {
-    pub fn get_owner_key(&self, node: NodeIndex) -> &handoff_crypto::SigningKey {
+    pub fn get_owner_key(&self, node: NodeIndex) -> &SigningKey {
         &self.chain.owners[self.nodes[node].owner]
     }
 
     fn sign_action(
         &mut self,
-        owner: usize,
+        key: &SigningKey,
         action: Action,
         lifetime_ms: u64,
     ) -> VerifiedTransaction {
         self.clients.nonce += 1;
         let body = TransactionBody {
-            sender: self.chain.get_account(owner),
+            sender: key.get_public_key(),
             nonce: Nonce(self.clients.nonce),
             expires_at_ms: GENESIS_TIME_MS + self.now.as_millis() as u64 + lifetime_ms,
             action,
         };
-        let transaction = body.sign(&self.chain.chain_id, &self.chain.owners[owner]);
+        let transaction = body.sign(&self.chain.chain_id, key);
         transaction.verify(&self.chain.chain_id).expect("the transaction is well formed")
     }
 
     /// Signs `action` with the key of `owner`, and submits it until it is resolved.
     pub fn submit_action(&mut self, owner: usize, action: Action) -> TransactionId {
-        let transaction = self.sign_action(owner, action, LONG_EXPIRY_MS);
+        self.submit_signed_action(&self.chain.clone().owners[owner], action)
+    }
+
+    /// Signs `action` with `key`, and submits it until it is resolved.
+    pub fn submit_signed_action(&mut self, key: &SigningKey, action: Action) -> TransactionId {
+        let transaction = self.sign_action(key, action, LONG_EXPIRY_MS);
         let id = transaction.get_id();
         self.clients.unresolved.insert(id, (transaction, self.now));
         id
@@ -75,7 +83,7 @@ impl Simulation {
         let recipient = self.chain.get_account(recipient);
         let lifetime_ms = if self.randomness.sample_chance(10) { 400 } else { LONG_EXPIRY_MS };
         self.sign_action(
-            sender,
+            &self.chain.clone().owners[sender],
             Action::Transfer { recipient, amount, reference: String::new() },
             lifetime_ms,
         )
@@ -91,7 +99,7 @@ impl Simulation {
             [(); 2].map(|()| self.randomness.sample_index(self.chain.owners.len()));
         let (recipient, reference) = (self.chain.get_account(recipient), reference.to_owned());
         let action = Action::Transfer { recipient, amount: Amount(1000), reference };
-        self.sign_action(sender, action, LONG_EXPIRY_MS)
+        self.sign_action(&self.chain.clone().owners[sender], action, LONG_EXPIRY_MS)
     }
 
     /// Submits `transactions` to `node` once.
@@ -157,6 +165,7 @@ impl Simulation {
                 self.clients.unresolved.insert(transfer.get_id(), (transfer, self.now));
             }
         }
+        self.abandon_unauthorized_actions();
         let mut due = Vec::new();
         for (transaction, submit_at) in self.clients.unresolved.values_mut() {
             if *submit_at <= self.now {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use handoff_types::{
     AccountId, Action, Amount, Epoch, ParameterChanges, Parameters, Proposal, Randomness,
-    TransactionId, ValidatorSet, encode,
+    TransactionId, ValidatorSet, decode, encode,
 };
 
 use crate::sampler::Sampler;
@@ -43,6 +43,14 @@ impl Tally {
         has_passed
     }
 
+    pub fn remove_emergency_votes(&mut self, owner: &AccountId) {
+        for (proposal, voters) in &mut self.voters {
+            if decode::<Proposal>(proposal).is_ok_and(|proposal| proposal.is_emergency()) {
+                voters.remove(owner);
+            }
+        }
+    }
+
     /// Returns whether `owner` had voted for `proposal`.
     pub fn remove_vote(&mut self, owner: &AccountId, proposal: &Proposal) -> bool {
         self.voters.get_mut(&encode(proposal)).is_some_and(|voters| voters.remove(owner))
@@ -57,13 +65,13 @@ pub(crate) struct Decision {
 }
 
 impl Simulation {
-    /// Submits the vote of each current validator's owner until it commits.
+    /// Submits the vote of each current validator until it commits.
     pub fn submit_votes(&mut self, proposal: &Proposal) -> Vec<TransactionId> {
         let validators = self.get_model().get_current().validators.clone();
         let mut owners: Vec<_> = (0..self.get_next_owner()).collect();
         owners.retain(|owner| validators.find_account(&self.chain.get_account(*owner)).is_some());
         let vote = Action::Vote { proposal: proposal.clone().into() };
-        owners.into_iter().map(|owner| self.submit_action(owner, vote.clone())).collect()
+        owners.into_iter().map(|owner| self.submit_validator_action(owner, vote.clone())).collect()
     }
 
     /// In every second epoch, the owners also vote to freeze at once, which races with `proposal`.

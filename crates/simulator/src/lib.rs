@@ -27,6 +27,7 @@ mod machine;
 mod memory;
 mod model;
 mod network;
+mod operators;
 mod process;
 mod processor;
 mod prolonged_faults;

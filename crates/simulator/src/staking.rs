@@ -124,7 +124,7 @@ impl Simulation {
             }
         };
         self.count_event(name);
-        Ok(self.submit_action(self.nodes[node].owner, action))
+        Ok(self.submit_validator_action(self.nodes[node].owner, action))
     }
 
     /// Stops a node for good and deletes its disk.

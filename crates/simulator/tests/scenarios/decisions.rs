@@ -7,7 +7,7 @@ use handoff_simulator::{
     Config, Content, NodeIndex, Simulation, Stage, StakeChange, Verdict, Violation,
 };
 use handoff_types::{
-    Action, Epoch, Outcome as EntryOutcome, ParameterChanges, Proposal, Rejection, Stake,
+    Action, Amount, Epoch, Outcome as EntryOutcome, ParameterChanges, Proposal, Rejection, Stake,
     TransactionId,
 };
 
@@ -93,6 +93,27 @@ fn vote_drops_a_validator_that_died_just_before_another_left() -> Outcome {
     simulation.request_drop(0, false);
     wait_for_phase(&mut simulation, 1, Stage::Active)?;
     assert_eq!(count_validators(&simulation), 2);
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn operator_without_an_account_ends_a_late_handoff_under_a_fee() -> Outcome {
+    let mut config = Config::new(7, vec![100; 4]);
+    (config.chain.epoch_duration_ms, config.transaction_fee) = (3000, Amount(3));
+    let mut simulation = start_configured_network(config)?;
+    let operator = simulation.list_operator_keys()[1].get_public_key();
+    let appointment = Action::SetOperator { operator: Some(operator) };
+    let ids = (1..4).map(|owner| simulation.submit_action(owner, appointment.clone())).collect();
+    wait_for_commits(&mut simulation, ids)?;
+    simulation.remove_node(0)?;
+    simulation.change_stake(StakeChange::Leave { node: 3 })?;
+    simulation.run_for(20 * SECOND)?;
+    assert_eq!(get_phase(&simulation), (0, Stage::Frozen));
+    simulation.request_drop(0, false);
+    wait_for_phase(&mut simulation, 1, Stage::Active)?;
+    let model = simulation.get_model();
+    let entries = model.log.iter().filter(|entry| entry.transaction.body.sender == operator);
+    assert_eq!((entries.count(), model.has_account(&operator)), (3, false));
     simulation.finish().map(drop)
 }
 
