@@ -243,6 +243,7 @@ test("the page names the validators that delay a handoff", TEST_OPTIONS, async (
   const page = await openPage(context, { targetUrl: devnet.nodes[0].api_url });
   const chainName = await runCommand(devnet, "status --field chain_name");
   const rotatedNodes = devnet.nodes.slice(1, 3);
+  const [name, contact] = ["<b>North</b>", "ops@north.example"];
   // Two validators rotate to keys that no running node has.
   for (const { account, owner_key: ownerKey } of rotatedNodes) {
     const [config, keys] = [`--config ${account}/config.toml`, `${account}/keys.json`];
@@ -250,11 +251,13 @@ test("the page names the validators that delay a handoff", TEST_OPTIONS, async (
       `config init ${config}`,
       `keys generate ${config}`,
       `keys prove ${config} --chain-name ${chainName} --account ${account} --output ${keys}`,
+      `validator set-metadata --owner-key ${ownerKey} --name ${name} --contact ${contact}`,
       `validator rotate-keys --owner-key ${ownerKey} --keys ${keys} --skip-reachability-check`,
     ])
       await runCommand(devnet, command);
   }
   await waitForText(page, "#readiness", "Handoff late");
+  for (const selector of ["#missing", "#epoch"]) await waitForText(page, selector, name, contact);
   await waitForText(
     page,
     "#missing",

@@ -4,6 +4,7 @@ use handoff_crypto::{SigningKey, hash_parts};
 use handoff_types::{Action, Feature, Randomness, TransactionId};
 
 use crate::Simulation;
+use crate::sampler::Sampler;
 
 /// Each round uses one free entry of a validator, and the model assumes that none runs out of them.
 const MAX_PROFILE_ROUND_COUNT: usize = 8;

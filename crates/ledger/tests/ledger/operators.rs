@@ -7,7 +7,7 @@ use handoff_ledger::testing::{
     GENESIS_BALANCE, TestChain, build_parameters, build_transfer, derive_account,
 };
 use handoff_ledger::{FEE_ACCOUNT, Ledger, LedgerQueries, rewind_balance};
-use handoff_staking::{Profile, Staking, StakingState};
+use handoff_staking::{Profile, Staking};
 use handoff_types::{
     Action, Amount, Epoch, FreeAction, Metadata, Outcome, Proposal, ProtocolVersion, Rejection,
     Stake, Transaction, TransactionError, decode, encode,
@@ -91,7 +91,8 @@ fn version_5_executes_none_of_the_actions_and_a_cleared_profile_leaves_no_bytes(
     chain.commit_action(0, build_appointment(Some(5)));
     let bytes = encode_state(&chain);
     assert!(bytes.len() > initial_bytes.len() && bytes.starts_with(&initial_bytes));
-    assert_eq!(encode(&decode::<StakingState>(&bytes).unwrap()), bytes);
+    assert!(read_profile(&mut chain, 0).is_some());
+    assert_eq!(encode_state(&chain), bytes);
     chain.commit_action(0, build_appointment(None));
     assert_eq!(encode_state(&chain), initial_bytes);
 }
@@ -114,7 +115,8 @@ fn an_operator_without_a_balance_changes_the_keys_the_address_and_the_metadata()
         let entry = &chain.history.last().unwrap().1.entries[0];
         assert_eq!(chain.ledger.get_paid_fee(entry), Some(Amount(0)));
         assert!(entry.iter_accounts().eq(&[OPERATOR, 0].map(derive_account)));
-        let balance = rewind_balance(&chain.ledger, &derive_account(0), &[entry.clone()]);
+        let balance =
+            rewind_balance(&chain.ledger, &derive_account(0), std::slice::from_ref(entry));
         assert_eq!(balance, Ok(GENESIS_BALANCE));
     }
     let metadata = Metadata { name: "North".into(), contact: "ops@example.org".into() };

@@ -109,7 +109,8 @@ fn operator_without_an_account_ends_a_late_handoff_under_a_fee() -> Outcome {
     simulation.change_stake(StakeChange::Leave { node: 3 })?;
     simulation.run_for(20 * SECOND)?;
     assert_eq!(get_phase(&simulation), (0, Stage::Frozen));
-    simulation.request_drop(0, false);
+    let ids = simulation.request_drop(0, false);
+    wait_for_commits(&mut simulation, ids)?;
     wait_for_phase(&mut simulation, 1, Stage::Active)?;
     let model = simulation.get_model();
     let entries = model.log.iter().filter(|entry| entry.transaction.body.sender == operator);
