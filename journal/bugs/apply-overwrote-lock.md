@@ -15,7 +15,7 @@ but miss a fork that is shorter than the distance between two samples.
 **Cost.** One more synced file for each `apply`, and a few certificates in a report.
 
 **Tests.** `a_plan_of_a_fork_with_pruned_journals_loses_no_transfer_of_the_lower_node` and `a_lower_node_keeps_its_locked_transfer_if_the_higher_disks_fail_after_apply`
-in `crates/cli/tests/api/recovery.rs`. Both require the acknowledged transfer at its position on the resumed chain.
+in `crates/cli/tests/api/recovery/forks.rs`. Both require the acknowledged transfer at its position on the resumed chain.
 `a_lock_that_a_plan_of_a_later_epoch_replaced_keeps_its_blocks_and_its_term` covers the abandoned term.
 
 [Samples of the log's times](fork-below-the-journals.md) now let `plan` refuse most such forks before any node applies it.

@@ -16,5 +16,5 @@ previous one, as `a_fork_is_detected_if_the_chain_is_more_than_one_page_of_hando
 **Open case.** An empty node can still install the discarded history from a peer that has yet to stop, and serves it until its own check ends. Both histories have valid signatures from
 genesis, and no statement records a recovery. A node that reaches only such a peer therefore receives the same bytes as one whose only seed is honest, which must catch up.
 
-**Tests.** `a_node_with_a_backup_of_a_discarded_later_epoch_stops` in `crates/cli/tests/api/recovery.rs`.
+**Tests.** `a_node_with_a_backup_of_a_discarded_later_epoch_stops` in `crates/cli/tests/api/recovery/forks.rs`.
 `an_empty_node_that_reaches_only_a_discarded_history_does_not_download_it` in `crates/sync/tests/sync/catch_up.rs` shows the open case, and is marked `should_panic`.

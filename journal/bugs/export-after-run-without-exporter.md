@@ -19,5 +19,5 @@ A third model examined a lease, without building it: a node would refuse to star
 so every recovery would wait for that hour, or `apply` would end the lease and allow the same sequence. A separate kind of report for exports avoids that, and would
 close this case under correct clocks. It was rejected because `export` would then have to refuse the reports of the released procedure.
 
-**Test.** `an_export_is_not_lossless_after_a_run_without_the_exporting_node` in `crates/cli/tests/api/recovery.rs` asserts the right
+**Test.** `an_export_is_not_lossless_after_a_run_without_the_exporting_node` in `crates/cli/tests/api/recovery/exports.rs` asserts the right
 behavior.

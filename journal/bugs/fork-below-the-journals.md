@@ -13,7 +13,7 @@ Of a log with at most 16,384 entries, they give the time of every entry.
 
 **Cost.** A report grows by up to 512 KiB, and reads up to 16,384 more groups of entries. With 600,000 entries it grew by about 240 KB.
 
-**Tests.** `the_lower_node_applies_no_plan_of_a_fork_whose_journals_are_pruned` in `crates/cli/tests/api/recovery.rs`, and in `handoff-recovery`
+**Tests.** `the_lower_node_applies_no_plan_of_a_fork_whose_journals_are_pruned` in `crates/cli/tests/api/recovery/forks.rs`, and in `handoff-recovery`
 `a_lower_head_that_contradicts_the_time_of_a_higher_reports_entry_is_a_fork` and `the_samples_of_a_long_log_contradict_one_discarded_entry`. The two tests of what
 follows a missed fork now also remove the samples from the reports. Of 833 random combinations of backups of one history, also across upgrades from 0.3.0 and 6d5550b, none was refused.
 
