@@ -1,5 +1,6 @@
 //! Prints the median thread CPU microseconds per signature at several batch sizes, for senders
-//! drawn from a Zipf(1.0) distribution over 100,000 keys and 32-byte messages.
+//! drawn from a Zipf(1.0) distribution over 100,000 keys and 32-byte messages. Each batch is new,
+//! so the cache of the keys' roots has the hit rate of that distribution.
 //!
 //! `cargo run --release -p handoff-ed25519 --example batch_benchmark [MODE...]`
 //!
@@ -7,6 +8,7 @@
 //! |---|---|
 //! | `batch` | `verify_batch` |
 //! | `cold` | `verify_batch`, after overwriting 64 MiB to evict the data caches |
+//! | `distinct` | `verify_batch`, with senders that never repeat |
 //! | `ifma`, `avx2`, `portable` | That backend, if the CPU supports it |
 //! | `single` | `verify` on each item |
 
@@ -19,9 +21,11 @@ use handoff_ed25519::{Backend, Item, SigningKey, verify, verify_batch};
 use rustix::time::{ClockId, clock_gettime};
 
 const BATCH_SIZES: [usize; 9] = [1, 8, 32, 100, 128, 250, 500, 1024, 8192];
-const MODES: [&str; 6] = ["batch", "cold", "ifma", "avx2", "portable", "single"];
+const MODES: [&str; 7] = ["batch", "cold", "distinct", "ifma", "avx2", "portable", "single"];
 const SENDER_COUNT: u32 = 100_000;
-const SIGNATURE_COUNT: usize = 3 * 8192;
+/// The signatures that are verified before the first measurement.
+const WARM_UP_COUNT: usize = 200_000;
+const MAX_SIGNATURE_COUNT: usize = 3 * 8192;
 const MAX_SAMPLE_COUNT: usize = 101;
 
 fn main() -> ExitCode {
@@ -34,18 +38,24 @@ fn main() -> ExitCode {
         return ExitCode::FAILURE;
     }
     let mut rng = ChaCha20Rng::seed_from_u64(std::process::id().into());
-    let transfers = sign_transfers(&mut rng);
-    let items: Vec<Item> = transfers
-        .iter()
-        .map(|(public_key, message, signature)| Item { public_key, message, signature })
-        .collect();
+    let cumulative_weights = Vec::from_iter((1..=SENDER_COUNT).scan(0.0, |total, rank| {
+        *total += 1.0 / f64::from(rank);
+        Some(*total)
+    }));
+    let transfers = sign_transfers(WARM_UP_COUNT, Some(&cumulative_weights), &mut rng);
+    assert!(list_items(&transfers).chunks(1024).all(|batch| verify_batch(batch, &[1; 32])));
     println!("{:10}{}", "batch size", BATCH_SIZES.map(|size| format!("{size:8}")).concat());
     for mode in modes {
         if get_backend(&mode).is_some_and(|backend| backend.verify_batch(&[], &[0; 32]).is_none()) {
             println!("{mode:10} is not supported by this CPU");
             continue;
         }
-        let medians_us = BATCH_SIZES.map(|size| measure_median_us(&mode, &items, size, &mut rng));
+        let weights = (mode != "distinct").then_some(&cumulative_weights[..]);
+        let medians_us = BATCH_SIZES.map(|size| {
+            let count = MAX_SIGNATURE_COUNT.min(size * MAX_SAMPLE_COUNT);
+            let transfers = sign_transfers(count, weights, &mut rng);
+            measure_median_us(&mode, &list_items(&transfers), size, &mut rng)
+        });
         println!("{mode:10}{}", medians_us.map(|median| format!("{median:8.2}")).concat());
     }
     ExitCode::SUCCESS
@@ -66,29 +76,38 @@ fn generate_bytes(rng: &mut ChaCha20Rng) -> [u8; 32] {
     bytes
 }
 
-fn sign_transfers(rng: &mut ChaCha20Rng) -> Vec<([u8; 32], [u8; 32], [u8; 64])> {
-    let mut total_weight = 0.0;
-    let mut cumulative_weights = Vec::new();
-    for rank in 1..=SENDER_COUNT {
-        total_weight += 1.0 / f64::from(rank);
-        cumulative_weights.push(total_weight);
-    }
+/// A public key, a message and a signature.
+type Transfer = ([u8; 32], [u8; 32], [u8; 64]);
+
+fn list_items(transfers: &[Transfer]) -> Vec<Item<'_>> {
+    let items = transfers.iter();
+    items.map(|(public_key, message, signature)| Item { public_key, message, signature }).collect()
+}
+
+/// Without `cumulative_weights`, each transfer has a new sender.
+fn sign_transfers(
+    count: usize,
+    cumulative_weights: Option<&[f64]>,
+    rng: &mut ChaCha20Rng,
+) -> Vec<Transfer> {
     let sign_transfer = |_| {
-        let target = total_weight * f64::from(rng.next_u32()) / f64::from(u32::MAX);
-        let sender = cumulative_weights.partition_point(|&weight| weight < target);
-        let key =
-            SigningKey::from_seed(&generate_bytes(&mut ChaCha20Rng::seed_from_u64(sender as u64)));
+        let sample = rng.next_u64();
+        let sender = cumulative_weights.map_or(sample, |weights| {
+            let target = weights[weights.len() - 1] * sample as f64 / u64::MAX as f64;
+            weights.partition_point(|&weight| weight < target) as u64
+        });
+        let key = SigningKey::from_seed(&generate_bytes(&mut ChaCha20Rng::seed_from_u64(sender)));
         let message = generate_bytes(rng);
         (key.get_public_key(), message, key.sign(&message))
     };
-    (0..SIGNATURE_COUNT).map(sign_transfer).collect()
+    (0..count).map(sign_transfer).collect()
 }
 
 fn measure_median_us(mode: &str, items: &[Item], batch_size: usize, rng: &mut ChaCha20Rng) -> f64 {
     let mut eviction_buffer = vec![0u64; if mode == "cold" { 8 << 20 } else { 0 }];
     let backend = get_backend(mode);
     let mut samples_us = Vec::new();
-    for batch in items.chunks_exact(batch_size).take(MAX_SAMPLE_COUNT) {
+    for batch in items.chunks_exact(batch_size) {
         let seed = generate_bytes(rng);
         black_box(&mut eviction_buffer).iter_mut().for_each(|word| *word += 1);
         let start_us = get_thread_cpu_time_us();

@@ -18,11 +18,39 @@ type Chains<V> = [Element<V>; CHAIN_COUNT];
 
 /// Returns `None` unless all `encodings` are curve points. Point `i` is in lane `i % LANE_COUNT`
 /// of output `i / LANE_COUNT`; any further lanes hold the base point.
-pub fn decompress_points<V: Vector>(encodings: &[[u8; 32]]) -> Option<Vec<AffinePoints<V>>> {
+///
+/// `hints` are the presumed `x` coordinates of the first encodings, and do not affect the points.
+/// Also returns the number of leading points that needed no square root, a multiple of `LANE_COUNT`.
+pub fn decompress_with_hints<V: Vector>(
+    encodings: &[[u8; 32]],
+    hints: &[[u8; 32]],
+) -> Option<(Vec<AffinePoints<V>>, usize)> {
     V::call_outlined(
         #[inline(always)]
         || {
             let mut points = Vec::with_capacity(encodings.len().div_ceil(V::LANE_COUNT));
+            let chunks = encodings.chunks(V::LANE_COUNT).zip(hints.chunks_exact(V::LANE_COUNT));
+            for (lane_encodings, lane_hints) in chunks {
+                let candidate = decode_lanes(lane_hints).0;
+                match Equation::<V>::decode(lane_encodings).select_root(candidate) {
+                    Some(lane_points) => points.push(lane_points),
+                    None => break,
+                }
+            }
+            let hinted_count = points.len() * V::LANE_COUNT;
+            append_points(&mut points, &encodings[hinted_count..])?;
+            Some((points, hinted_count))
+        },
+    )
+}
+
+fn append_points<V: Vector>(
+    points: &mut Vec<AffinePoints<V>>,
+    encodings: &[[u8; 32]],
+) -> Option<()> {
+    V::call_outlined(
+        #[inline(always)]
+        || {
             let mut equations = Vec::with_capacity(CHAIN_COUNT);
             let mut bases = [Element::splat_integer(0); CHAIN_COUNT];
             for chunk in encodings.chunks(CHAIN_COUNT * V::LANE_COUNT) {
@@ -34,12 +62,20 @@ pub fn decompress_points<V: Vector>(encodings: &[[u8; 32]]) -> Option<Vec<Affine
                 }
                 let powers = raise_to_root_exponent(&bases, equations.len());
                 for (equation, power) in equations.iter().zip(&powers) {
-                    points.push(equation.solve(power)?);
+                    // If a root exists, it is `u·power` or `sqrt(-1)` times that.
+                    points.push(equation.select_root(equation.u.multiply(power).reduce())?);
                 }
             }
-            Some(points)
+            Some(())
         },
     )
+}
+
+#[inline(always)]
+fn decode_lanes<V: Vector>(encodings: &[[u8; 32]]) -> (Element<V>, LaneMask) {
+    let mut padded = [ED25519_BASEPOINT_COMPRESSED.0; MAX_LANE_COUNT];
+    padded[..encodings.len()].copy_from_slice(encodings);
+    Element::decode(&padded)
 }
 
 /// The curve equation `v·x² = u` for a given `y`. `v = d·y² + 1` is never zero.
@@ -53,19 +89,16 @@ struct Equation<V> {
 impl<V: Vector> Equation<V> {
     #[inline(always)]
     fn decode(encodings: &[[u8; 32]]) -> Self {
-        let mut padded = [ED25519_BASEPOINT_COMPRESSED.0; MAX_LANE_COUNT];
-        padded[..encodings.len()].copy_from_slice(encodings);
-        let (y, sign_mask) = Element::decode(&padded);
+        let (y, sign_mask) = decode_lanes::<V>(encodings);
         let one = Element::splat_integer(1).widen();
         let y_squared = y.square();
         let v = y_squared.reduce().multiply(&Element::splat_limbs(D)).add(&one);
         Self { y, u: y_squared.subtract(&one), v, sign_mask }
     }
 
-    /// `power` is `(u·v)^((p-5)/8)`. If a root exists, it is `u·power` or `sqrt(-1)` times that.
+    /// Returns `None` unless `candidate` or `sqrt(-1)` times it solves the equation in each lane.
     #[inline(always)]
-    fn solve(&self, power: &Element<V>) -> Option<AffinePoints<V>> {
-        let candidate = self.u.multiply(power).reduce();
+    fn select_root(&self, candidate: Element<V>) -> Option<AffinePoints<V>> {
         let left_side = candidate.square().reduce().multiply(&self.v);
         let root_mask = left_side.subtract(&self.u.widen()).find_zero_lanes();
         let rotated_root_mask = left_side.add(&self.u.widen()).find_zero_lanes();

@@ -11,7 +11,7 @@
 //! A product stays unreduced, so a sum of two products needs one carry pass instead of three.
 //! Nothing here runs in constant time: all inputs are public.
 
-use super::vector::{LaneMask, MAX_LANE_COUNT, Vector, gather_words};
+use super::vector::{LaneMask, MAX_LANE_COUNT, Vector, gather_words, scatter_words};
 
 pub const LIMB_COUNT: usize = 5;
 const LIMB_BITS: u32 = 51;
@@ -72,6 +72,25 @@ impl<V: Vector> Element<V> {
             *limb = limb.and(V::splat_word(LIMB_MASK));
         }
         (Self(limbs), words[3].find_negative_lanes())
+    }
+
+    /// Returns the little-endian encoding of each lane's representative in `0..p`.
+    #[inline(always)]
+    pub fn encode(&self) -> [[u8; 32]; MAX_LANE_COUNT] {
+        let limbs = self.get_canonical_limbs();
+        let words = [
+            limbs[0].or(limbs[1].shift_left(51)),
+            limbs[1].shift_right(13).or(limbs[2].shift_left(38)),
+            limbs[2].shift_right(26).or(limbs[3].shift_left(25)),
+            limbs[3].shift_right(39).or(limbs[4].shift_left(12)),
+        ];
+        let mut rows = [[0; 8]; MAX_LANE_COUNT];
+        scatter_words(
+            &words,
+            #[inline(always)]
+            |lane_index, offset, row| row.store_words(&mut rows[lane_index][offset..]),
+        );
+        rows.map(|row| bytemuck::must_cast::<_, [[u8; 32]; 2]>(row)[0])
     }
 
     #[inline(always)]

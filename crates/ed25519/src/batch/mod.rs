@@ -10,16 +10,16 @@ mod decompress;
 mod field;
 mod multiscalar;
 mod point;
+mod root_cache;
 mod scalar;
 #[cfg(test)]
 mod tests;
 pub mod vector;
 
-use std::collections::HashMap;
-
 use chacha20::ChaCha20Rng;
 use chacha20::rand_core::{Rng, SeedableRng};
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
+use foldhash::{HashMap, HashMapExt};
 
 use crate::Item;
 use multiscalar::SHORT_SCALAR_BITS;
@@ -49,10 +49,10 @@ fn verify_batch<V: Vector>(items: &[Item], seed: &[u8; 32]) -> bool {
     V::call_outlined(
         #[inline(always)]
         || {
-            // The points are -B, the distinct public keys, then every R.
-            let mut encodings = Vec::with_capacity(1 + 2 * items.len());
+            // These are -B and the distinct public keys, each with the sum of its scalars.
+            let mut keys = Vec::with_capacity(1 + items.len());
             let mut sums = Vec::with_capacity(1 + items.len());
-            encodings.push(NEGATED_BASE_POINT);
+            keys.push(&NEGATED_BASE_POINT);
             sums.push(ProductSum::default());
             let mut key_indices = HashMap::with_capacity(items.len());
             let mut coefficients = Vec::with_capacity(items.len());
@@ -66,7 +66,7 @@ fn verify_batch<V: Vector>(items: &[Item], seed: &[u8; 32]) -> bool {
                         return false;
                     }
                     let key_index = *key_indices.entry(item.public_key).or_insert_with(|| {
-                        encodings.push(*item.public_key);
+                        keys.push(item.public_key);
                         sums.push(ProductSum::default());
                         sums.len() - 1
                     });
@@ -77,11 +77,27 @@ fn verify_batch<V: Vector>(items: &[Item], seed: &[u8; 32]) -> bool {
                     coefficients.push(coefficient);
                 }
             }
-            encodings.extend(items.iter().map(|item| item.signature.as_chunks::<32>().0[0]));
-            let long_scalars: Vec<_> = sums.iter().map(ProductSum::reduce).collect();
-            decompress::decompress_points::<V>(&encodings).is_some_and(|points| {
-                multiscalar::is_sum_small_order(&points, &long_scalars, &coefficients)
-            })
+            // The points are the keys with a cached root, the other keys, then every R.
+            let roots = Vec::from_iter(keys.iter().map(|key| root_cache::find_root(key)));
+            let (cached, uncached): (Vec<_>, Vec<_>) =
+                (0..keys.len()).partition(|index| roots[*index].is_some());
+            let order = [cached, uncached].concat();
+            let long_scalars = Vec::from_iter(order.iter().map(|index| sums[*index].reduce()));
+            let nonces = items.iter().map(|item| item.signature.as_chunks::<32>().0[0]);
+            let encodings = Vec::from_iter(order.iter().map(|index| *keys[*index]).chain(nonces));
+            let hints = Vec::from_iter(roots.into_iter().flatten());
+            let Some((points, hinted_count)) =
+                decompress::decompress_with_hints::<V>(&encodings, &hints)
+            else {
+                return false;
+            };
+            let new_keys = encodings[hinted_count..keys.len()].chunks(V::LANE_COUNT);
+            for (keys, points) in new_keys.zip(&points[hinted_count / V::LANE_COUNT..]) {
+                for (key, root) in keys.iter().zip(points.compute_x().encode()) {
+                    root_cache::insert_root(key, root);
+                }
+            }
+            multiscalar::is_sum_small_order(&points, &long_scalars, &coefficients)
         },
     )
 }

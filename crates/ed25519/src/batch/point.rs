@@ -61,6 +61,11 @@ impl<V: Vector> AffinePoints<V> {
             negated_product: product.negate(),
         }
     }
+
+    #[inline(always)]
+    pub fn compute_x(&self) -> Element<V> {
+        self.half_sum.widen().subtract(&self.half_difference.widen())
+    }
 }
 
 impl<V: Vector> Points<V> {

@@ -5,9 +5,10 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use num_bigint::BigUint;
 
-use super::decompress::decompress_points;
+use super::decompress::decompress_with_hints;
 use super::field::{Element, Limbs, Unreduced};
 use super::multiscalar::{choose_layout, compute_bias, is_sum_small_order};
+use super::point::AffinePoints;
 use super::scalar::LongScalar;
 use super::vector::{MAX_LANE_COUNT, avx2, ifma};
 use super::*;
@@ -15,6 +16,10 @@ use super::*;
 const MAX_MASKED_LIMB: u64 = (1 << 51) - 1;
 const MAX_ELEMENT_LIMB: u64 = (1 << 51) + (1 << 18) - 1;
 const MAX_UNREDUCED_LIMB: u64 = (267 << 52) - 1;
+
+fn decompress_points<V: Vector>(encodings: &[[u8; 32]]) -> Option<Vec<AffinePoints<V>>> {
+    decompress_with_hints(encodings, &[]).map(|(points, _)| points)
+}
 
 /// Defines a test whose body is generic over the vector type `V`.
 macro_rules! define_vector_test {
@@ -168,6 +173,52 @@ define_vector_test! {
                 assert!(is_sum_small_order(&points, &[], &scalars), "{y:x?}");
             }
         }
+    }
+}
+
+define_vector_test! {
+    fn a_hint_spares_a_square_root_only_if_it_is_a_root_and_never_changes_a_point() {
+        let build_encoding = |factor: u8| EdwardsPoint::mul_base(&Scalar::from(factor)).compress().0;
+        let encodings = Vec::from_iter((0..26).map(build_encoding));
+        let decompress = |encodings: &[[u8; 32]], hints: &[[u8; 32]]| {
+            let (points, hinted_count) = decompress_with_hints::<V>(encodings, hints)?;
+            let roots = points.iter().flat_map(|lanes| lanes.compute_x().encode().into_iter().take(V::LANE_COUNT));
+            Some((Vec::from_iter(roots.take(encodings.len())), hinted_count))
+        };
+        let (roots, _) = decompress(&encodings, &[]).unwrap();
+        assert_eq!(decompress(&encodings, &roots), Some((roots.clone(), 24)));
+        for index in 1..24 {
+            // A key and its negation share a slot of the cache.
+            let mut negated = encodings.clone();
+            negated[index][31] ^= 0x80;
+            let (negated_roots, _) = decompress(&negated, &[]).unwrap();
+            assert_ne!(negated_roots, roots);
+            assert_eq!(decompress(&negated, &roots), Some((negated_roots, 24)));
+            for wrong_hint in [[0; 32], [0xff; 32], roots[index + 1]] {
+                let mut hints = roots.clone();
+                hints[index] = wrong_hint;
+                let expected = (roots.clone(), index - index % V::LANE_COUNT);
+                assert_eq!(decompress(&encodings, &hints), Some(expected), "index {index}");
+            }
+            // No point has the `y` coordinate 2.
+            let mut invalid = encodings.clone();
+            invalid[index] = std::array::from_fn(|byte_index| if byte_index == 0 { 2 } else { 0 });
+            assert_eq!(decompress(&invalid, &roots), None, "index {index}");
+        }
+    }
+}
+
+define_vector_test! {
+    fn a_batch_replaces_a_wrong_cached_root() {
+        let keys = Vec::from_iter((0..16).map(|index| crate::SigningKey::from_seed(&[index + 16 * V::LANE_COUNT as u8; 32])));
+        let pairs = Vec::from_iter(keys.iter().map(|key| (key.get_public_key(), key.sign(b"message"))));
+        let items = pairs.iter().map(|(public_key, signature)| Item { public_key, message: b"message", signature });
+        let (items, key) = (Vec::from_iter(items), &pairs[3].0);
+        assert!(verify_batch::<V>(&items, &[1; 32]));
+        let expected = root_cache::find_root(key).unwrap();
+        root_cache::insert_root(key, [7; 32]);
+        assert!(verify_batch::<V>(&items, &[2; 32]));
+        assert_eq!(root_cache::find_root(key), Some(expected));
     }
 }
 
