@@ -12,7 +12,7 @@ use handoff_storage::JournalRecord;
 use handoff_sync::ProgressEvidence;
 use handoff_types::{
     Block, ChainHead, Channel, CommittedBlocks, EpochState, Hash, HashedTransaction, Lineage, Peer,
-    PublicKey, ReconfigurationCommand, SignedCheckpoint, VerifiedTransaction,
+    PublicKey, ReconfigurationCommand, SignedCheckpoint, VerifiedSignature, VerifiedTransaction,
 };
 
 use crate::payload::{PayloadEvent, ReplicaUpdate};
@@ -174,6 +174,8 @@ pub enum VerifierInput {
     Verify(VerificationJob),
     /// It is answered by [`PayloadInput::Verified`].
     VerifyBatches(Vec<Batch<HashedTransaction>>),
+    /// The signatures of this node's clients, which a block will have. It has no response.
+    RecordSignatures(Vec<VerifiedSignature>),
 }
 
 /// A state with the signed checkpoint that authenticates it.

@@ -158,6 +158,9 @@ impl Actor for Verifier {
         match input {
             VerifierInput::Verify(job) => host.post(ReplicaInput::Verified(self.run_job(job))),
             VerifierInput::VerifyBatches(batches) => self.batch_jobs.push(batches),
+            VerifierInput::RecordSignatures(signatures) => {
+                self.transactions.record_signatures(signatures)
+            }
         }
         Ok(())
     }

@@ -4,33 +4,54 @@
 use foldhash::HashMap;
 use handoff_crypto::{Hash, Signature};
 
+use crate::signature_cache::SignatureCache;
 use crate::transaction::verify_with_digests;
 use crate::{
     HashedTransaction, Randomness, SharedPayload, SigningDomain, Transaction, TransactionError,
     VerifiedTransaction,
 };
 
-/// A generation of the cache takes 3 MiB, and covers a quarter of a second at 100,000 transfers/s.
-const GENERATION_LENGTH: usize = 28_000;
+/// The blocks in flight may precede a cached signature's own, so a few misses prove nothing.
+const MAX_MISSED_BLOCK_COUNT: usize = 32;
 /// A smaller part costs much more for each signature, since fewer of them share a sender.
 const MIN_ITEMS_PER_THREAD: usize = 2048;
+
+/// A signature that this process has found valid, with the digest that it signs.
+pub struct VerifiedSignature(Hash, Signature);
+
+impl From<&VerifiedTransaction> for VerifiedSignature {
+    fn from(verified: &VerifiedTransaction) -> Self {
+        Self(verified.get_digest(), verified.get_transaction().signature)
+    }
+}
 
 pub struct TransactionVerifier {
     domain: SigningDomain,
     randomness: Randomness,
     thread_count: usize,
-    /// A valid signature of each recent digest, newest generation first.
-    generations: [HashMap<Hash, Signature>; 2],
+    cache: SignatureCache,
+    /// The number of consecutive blocks without a cached signature, since the last insertion.
+    missed_block_count: usize,
 }
 
 impl TransactionVerifier {
     /// A large batch is split over up to `thread_count` threads, including the caller's.
     pub fn new(domain: SigningDomain, thread_count: usize, randomness: Randomness) -> Self {
-        Self { domain, randomness, thread_count, generations: Default::default() }
+        Self {
+            domain,
+            randomness,
+            thread_count,
+            cache: SignatureCache::default(),
+            missed_block_count: 0,
+        }
     }
 
-    fn is_cached(&self, transaction: &Transaction, digest: &Hash) -> bool {
-        self.generations.iter().any(|cache| cache.get(digest) == Some(&transaction.signature))
+    /// Remembers `signatures`, which must have been verified for this verifier's domain.
+    pub fn record_signatures(&mut self, signatures: impl IntoIterator<Item = VerifiedSignature>) {
+        for VerifiedSignature(digest, signature) in signatures {
+            self.cache.insert_signature(digest, signature);
+            self.missed_block_count = 0;
+        }
     }
 
     /// Checks the form and the signature of each transaction of `payload`.
@@ -38,11 +59,15 @@ impl TransactionVerifier {
         let (transactions, digests) =
             (&payload.transactions, payload.get_digests(&self.domain.chain_id));
         let mut items: Vec<_> = transactions.iter().zip(digests).collect();
-        if !items.is_empty() && self.generations.iter().any(|cache| !cache.is_empty()) {
-            items.retain(|(transaction, digest)| !self.is_cached(transaction, digest));
+        if !items.is_empty() && !self.cache.is_empty() {
+            items.retain(|(transaction, digest)| {
+                !self.cache.contains(digest, &transaction.signature)
+            });
+            self.missed_block_count =
+                if items.len() == transactions.len() { self.missed_block_count + 1 } else { 0 };
             // A node that no longer receives streams thus frees its cache, and skips the lookups.
-            if items.len() == transactions.len() {
-                self.start_generation();
+            if self.missed_block_count == MAX_MISSED_BLOCK_COUNT {
+                self.cache = SignatureCache::default();
             }
         }
         self.verify_in_parallel(&items)
@@ -70,18 +95,21 @@ impl TransactionVerifier {
     ) -> Result<(), TransactionError> {
         let mut items =
             Vec::from_iter(batch.map(|hashed| (hashed.get_transaction(), &hashed.digest)));
-        let mut new_signatures = HashMap::with_capacity_and_hasher(items.len(), Default::default());
-        items.retain(|(transaction, digest)| {
-            !self.is_cached(transaction, digest)
-                && new_signatures.insert(*digest, &transaction.signature)
-                    != Some(&transaction.signature)
+        // The key is only a part of the digest, so that the table is small.
+        let mut new_items = HashMap::with_capacity_and_hasher(items.len(), Default::default());
+        items.retain(|&item @ (transaction, digest)| {
+            let key = u64::from_le_bytes(*digest.0.last_chunk().expect("a hash has 32 bytes"));
+            let is_copy = |(other, other_digest): (&Transaction, &Hash)| {
+                other_digest == digest && other.signature == transaction.signature
+            };
+            !self.cache.contains(digest, &transaction.signature)
+                && !new_items.insert(key, item).is_some_and(is_copy)
         });
         self.verify_in_parallel(&items)?;
-        if self.generations[0].len() + items.len() > GENERATION_LENGTH {
-            self.start_generation();
-        }
-        let entries = items.iter().map(|(transaction, digest)| (**digest, transaction.signature));
-        self.generations[0].extend(entries);
+        let build_signature = |(transaction, digest): (&Transaction, &Hash)| {
+            VerifiedSignature(*digest, transaction.signature)
+        };
+        self.record_signatures(items.into_iter().map(build_signature));
         Ok(())
     }
 
@@ -102,12 +130,6 @@ impl TransactionVerifier {
                 .into_iter()
                 .try_for_each(|thread| thread.join().expect("verification does not panic"))
         })
-    }
-
-    fn start_generation(&mut self) {
-        let capacity = self.generations[0].len();
-        let cache = HashMap::with_capacity_and_hasher(capacity, Default::default());
-        self.generations[1] = std::mem::replace(&mut self.generations[0], cache);
     }
 }
 

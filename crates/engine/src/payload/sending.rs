@@ -6,7 +6,10 @@ use handoff_mempool::{Class, Item, Lateness, Purpose, Route, Segment};
 use handoff_types::PublicKey;
 
 use super::{ConsensusView, PayloadActor, PayloadEvent, StreamTargets};
-use crate::{Host, Message, ReplicaInput};
+use crate::{Host, Message, ReplicaInput, VerifierInput};
+
+/// In a larger set, too few of a block's transactions are a node's own to pay for a look-up of each.
+const MAX_CACHING_VALIDATOR_COUNT: usize = 32;
 
 impl ConsensusView {
     /// A node that cannot complain does not wait for its complaint's effect.
@@ -59,6 +62,7 @@ impl PayloadActor {
             mempool.take_sendable(conditions)
         });
         if !items.is_empty() {
+            self.share_signatures(&items, host);
             self.enqueue_own_items(&items, host);
             let mut gateways = self.view.list_own_gateways(self.resend_count, host);
             let is_direct = gateways.is_empty();
@@ -73,6 +77,22 @@ impl PayloadActor {
             self.send_items(items, &proposers, gateways, host);
         }
         deadline
+    }
+
+    /// Spares the verifier the signatures of `items` when their block arrives. Under a light load, waking
+    /// it would cost more than that saves.
+    fn share_signatures(&self, items: &[(Class, Item)], host: &mut dyn Host) {
+        let validator_count = self.chain.get_view().get_validators().get_members().len();
+        if self.view.is_loaded
+            && !self.view.is_leading
+            && validator_count <= MAX_CACHING_VALIDATOR_COUNT
+        {
+            let signatures = items.iter().filter_map(|(_, item)| match item {
+                Item::Transaction(transaction) => Some(transaction.into()),
+                Item::Barrier(_) => None,
+            });
+            host.post(VerifierInput::RecordSignatures(signatures.collect()));
+        }
     }
 
     /// Sends directly what a gateway has not confirmed in time, and moves the stream to the next one.
