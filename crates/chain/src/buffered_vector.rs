@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwapOption;
 use foldhash::HashMap;
+use handoff_types::AccountId;
 use parking_lot::RwLock;
 
 use crate::{BalanceTable, MerkleVector};
@@ -234,6 +235,30 @@ impl<V: PersistentVector> Buffered<V> {
             drop(previous);
         }
         vector
+    }
+}
+
+/// A row never changes its account, so these methods need the log only for the newest rows.
+impl BufferedTable {
+    fn read_base<R>(&self, read: impl FnOnce(&BalanceTable) -> R) -> R {
+        let log = self.revision.log.load();
+        read(log.as_ref().map_or_else(|| self.get_applied(), |log| &log.base))
+    }
+
+    pub fn has_account_at(&self, index: usize, account: &AccountId) -> bool {
+        self.read_base(|base| {
+            (index < base.get_length()).then(|| base.get_account(index) == account)
+        })
+        .unwrap_or_else(|| self.get_item(index).is_some_and(|(other, _)| other == *account))
+    }
+
+    /// Loads the accounts of the rows at `indices` into the CPU caches.
+    pub fn touch_account_ids(&self, indices: &[usize]) {
+        self.read_base(|base| {
+            for index in indices.iter().filter(|index| **index < base.get_length()) {
+                std::hint::black_box(*base.get_account(*index));
+            }
+        });
     }
 }
 

@@ -24,6 +24,14 @@ impl ChainReader {
         self.replay_index.read().find_position(&self.state.replay_buckets, id)
     }
 
+    /// Loads what [`ChainReader::find_position`] reads for `ids` into the CPU caches. The cache misses
+    /// overlap, which the lock of each separate look-up prevents.
+    pub fn prefetch_positions(&self, ids: &[TransactionId]) {
+        let mut items = Vec::from_iter(ids.iter().map(|id| (*id, ())));
+        self.replay_index.read().retain_new_items(&self.state.replay_buckets, &mut items);
+        std::hint::black_box(items);
+    }
+
     /// Returns the chain time of the newest block whose execution has begun.
     pub fn get_expiry_floor_ms(&self) -> u64 {
         self.replay_index.read().timestamp_ms.max(self.state.get_head().timestamp_ms)

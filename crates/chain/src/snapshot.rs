@@ -144,7 +144,7 @@ impl Snapshot {
     }
 
     /// See [`crate::Admission::prefetch_spendings`].
-    pub fn prefetch_spendings(&self, transactions: &[Transaction]) {
+    pub fn prefetch_spendings(&self, transactions: &[&Transaction]) {
         self.application.prefetch_spendings(&self.get_context(), transactions);
     }
 

@@ -90,6 +90,12 @@ impl Accounts {
         self.balances.visit_items(indices, |_, row| _ = std::hint::black_box(*row));
     }
 
+    /// Like [`Accounts::touch_accounts`], but only for [`Accounts::has_account`].
+    pub fn touch_ids<'a>(&self, accounts: impl Iterator<Item = &'a AccountId>) {
+        let indices = self.index.read().list_candidates(accounts.map(|account| &account.0));
+        self.balances.touch_account_ids(&indices);
+    }
+
     pub fn flush_cache(&mut self) {
         let rows = std::mem::take(&mut self.cache).into_rows();
         if !rows.is_empty() {
@@ -111,8 +117,11 @@ impl Accounts {
         Some(update(&mut self.cache.insert_row((item_index, (*account, balance))).0))
     }
 
+    /// Unlike [`Accounts::find_account`], it reads no balance.
     pub fn has_account(&self, account: &AccountId) -> bool {
-        self.find_account(account).is_some()
+        let is_match = |index| self.balances.has_account_at(index, account).then_some(());
+        self.cache.find_account(account).is_some()
+            || self.index.read().find_item(&account.0, is_match).is_some()
     }
 
     pub fn get_balance(&self, account: &AccountId) -> Amount {

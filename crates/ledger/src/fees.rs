@@ -175,6 +175,9 @@ impl Ledger {
             let is_covered = fee.0 == 0 || context.timestamp_ms >= retry_at_ms || can_pay;
             return if is_covered { Ok(()) } else { Err(Refusal::FreeEntryLimit { retry_at_ms }) };
         }
+        if fee.0 == 0 && self.accounts.has_account(&body.sender) {
+            return Ok(());
+        }
         let balance = match self.accounts.find_account(&body.sender) {
             Some((_, balance)) => balance,
             None if self.staking.has_owner(context.epoch_state, &body.sender) => Amount(0),

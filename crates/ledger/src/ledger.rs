@@ -173,7 +173,12 @@ impl Admission for Ledger {
         Some(Spending { max_debit: Amount(paid_amount + fee), balance_after_fee })
     }
 
-    fn prefetch_spendings(&self, context: &ExecutionContext, transactions: &[Transaction]) {
+    fn prefetch_spendings(&self, context: &ExecutionContext, transactions: &[&Transaction]) {
+        if context.parameters.transaction_fee.0 == 0 {
+            return self
+                .accounts
+                .touch_ids(transactions.iter().map(|transaction| &transaction.body.sender));
+        }
         let has_account_fee = self.find_account_fee(context).is_some();
         let accounts =
             transactions.iter().flat_map(|Transaction { body, .. }| match &body.action {

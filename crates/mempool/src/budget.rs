@@ -193,7 +193,7 @@ impl FeeBudget {
         if transactions.first().is_none_or(|transaction| state.get_cost(transaction).is_none()) {
             return Vec::new();
         }
-        state.prefetch_spendings(transactions);
+        state.prefetch_spendings(&Vec::from_iter(transactions));
         let are_executable = Vec::from_iter(transactions.iter().zip(digests).map(
             |(Transaction { body, .. }, digest)| {
                 body.expires_at_ms > time_ms

@@ -28,21 +28,59 @@ pub struct Route {
 
 pub type LaneId = (Route, Class);
 
+/// A lane grows and shrinks by this many values, so it never copies one. The chunks are small enough
+/// for the allocator to reuse memory that is still in the CPU cache.
+const CHUNK_LENGTH: usize = 64;
+
 /// A first-in, first-out queue of values with their weights.
 pub(crate) struct Lane<T> {
-    values: VecDeque<(T, usize)>,
+    /// No chunk is empty.
+    chunks: VecDeque<VecDeque<(T, usize)>>,
+    value_count: usize,
     bytes: usize,
+}
+
+impl<T> Default for Lane<T> {
+    fn default() -> Self {
+        Self { chunks: VecDeque::new(), value_count: 0, bytes: 0 }
+    }
 }
 
 impl<T> Lane<T> {
     pub fn count_values(&self) -> usize {
-        self.values.len()
+        self.value_count
     }
 
+    /// At most `max_count` values arrive together with this one, which is among them.
+    fn push_value(&mut self, value: T, weight: usize, max_count: usize) {
+        if self.chunks.back().is_none_or(|chunk| chunk.len() == chunk.capacity()) {
+            let capacity = max_count.max(self.value_count).clamp(1, CHUNK_LENGTH);
+            self.chunks.push_back(VecDeque::with_capacity(capacity));
+        }
+        self.chunks.back_mut().expect("the lane has a chunk").push_back((value, weight));
+        self.value_count += 1;
+        self.bytes += weight;
+    }
+
+    #[inline]
     pub fn pop_if(&mut self, predicate: impl FnOnce(&T) -> bool) -> Option<T> {
-        let (value, weight) = self.values.pop_front_if(|(value, _)| predicate(value))?;
+        let chunk = self.chunks.front_mut()?;
+        let (value, weight) = chunk.pop_front_if(|(value, _)| predicate(value))?;
+        if chunk.is_empty() {
+            self.chunks.pop_front();
+        }
+        self.value_count -= 1;
         self.bytes -= weight;
         Some(value)
+    }
+
+    /// Keeps the memory of a short lane proportional to its values.
+    fn release_capacity(&mut self) {
+        if self.value_count < CHUNK_LENGTH / 4 {
+            let sparse = self.chunks.iter_mut().filter(|chunk| chunk.capacity() > 4 * chunk.len());
+            sparse.for_each(VecDeque::shrink_to_fit);
+            self.chunks.shrink_to(2 * self.chunks.len());
+        }
     }
 }
 
@@ -103,7 +141,7 @@ impl<T> FairQueue<T> {
         capacity: Capacity,
     ) {
         let group = &mut self.groups[usize::from(id.0.is_staked)];
-        let lane = self.lanes.entry(id).or_insert(Lane { values: VecDeque::new(), bytes: 0 });
+        let lane = self.lanes.entry(id).or_default();
         let initial_bytes = lane.bytes;
         let Capacity { mut reserved_bytes, mut shared_bytes } = capacity;
         if !id.0.is_staked {
@@ -122,16 +160,13 @@ impl<T> FairQueue<T> {
         let max_count = values.size_hint().1.unwrap_or(0);
         for (index, (value, weight)) in values.enumerate() {
             if lane.bytes < max_bytes {
-                if index == 0 {
-                    lane.values.reserve(max_count.min((max_bytes - lane.bytes) / weight));
-                }
-                lane.values.push_back((value, weight));
-                lane.bytes += weight;
+                lane.push_value(value, weight, max_count.saturating_sub(index));
                 self.value_count += 1;
             }
         }
         group.bytes += lane.bytes - initial_bytes;
-        if lane.values.is_empty() {
+        lane.release_capacity();
+        if lane.value_count == 0 {
             self.lanes.remove(&id);
         } else if initial_bytes == 0 {
             group.lane_ids.push_back(id);
@@ -176,17 +211,15 @@ impl<T> FairQueue<T> {
         let group = &mut self.groups[group_index];
         let id = group.lane_ids.pop_front().expect("the group has a lane");
         let lane = self.lanes.get_mut(&id).expect("each id in a group has a lane");
-        let (initial_bytes, initial_count) = (lane.bytes, lane.values.len());
+        let (initial_bytes, initial_count) = (lane.bytes, lane.value_count);
         let result = visit_lane(id, lane);
-        self.value_count -= initial_count - lane.values.len();
+        self.value_count -= initial_count - lane.value_count;
         let removed_bytes = initial_bytes - lane.bytes;
         group.bytes -= removed_bytes;
-        if lane.values.is_empty() {
+        if lane.value_count == 0 {
             self.lanes.remove(&id);
         } else {
-            if lane.values.capacity() > 4 * lane.values.len() {
-                lane.values.shrink_to(2 * lane.values.len());
-            }
+            lane.release_capacity();
             group.lane_ids.push_back(id);
         }
         (result, removed_bytes > 0)

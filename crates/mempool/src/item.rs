@@ -16,6 +16,9 @@ const BARRIER_WEIGHT: usize = 128;
 /// This is about one lane's share of the smallest block with 150 validators.
 const MAX_SMALL_WEIGHT: usize = 1 << 10;
 
+/// The cache misses of fewer transactions cost less than a prefetch.
+const MIN_PREFETCH_COUNT: usize = 8;
+
 /// A request for space in a block.
 #[derive(Clone, Debug)]
 pub enum Item<T = VerifiedTransaction> {
@@ -90,6 +93,27 @@ impl Identified for &HashedTransaction {
 impl Identified for VerifiedTransaction {
     fn get_id(&self) -> TransactionId {
         self.get_id()
+    }
+}
+
+impl Identified for &VerifiedTransaction {
+    fn get_id(&self) -> TransactionId {
+        VerifiedTransaction::get_id(self)
+    }
+}
+
+/// Loads what [`Item::check_validity`] reads for `transactions` into the CPU caches.
+pub(crate) fn prefetch_validity<'a, T: AsRef<Transaction> + 'a>(
+    state: &dyn CommittedState,
+    transactions: impl ExactSizeIterator<Item = &'a T>,
+) where
+    &'a T: Identified,
+{
+    if transactions.len() >= MIN_PREFETCH_COUNT {
+        let (ids, transactions): (Vec<_>, Vec<_>) =
+            transactions.map(|transaction| (transaction.get_id(), T::as_ref(transaction))).unzip();
+        state.prefetch_positions(&ids);
+        state.prefetch_spendings(&transactions);
     }
 }
 

@@ -10,6 +10,7 @@ mod fair_queue;
 mod full_queue;
 mod inclusion;
 mod item;
+mod item_table;
 mod logged_debits;
 mod notices;
 mod proposed;
@@ -35,6 +36,7 @@ pub use barriers::Barriers;
 pub use fair_queue::{LaneId, Purpose, Route};
 pub use full_queue::FullQueue;
 pub use inclusion::{BlockArrivals, InclusionBound, InclusionTimer, Lateness};
+use item::prefetch_validity;
 pub use item::{Class, Item, Segment};
 pub use stream::InclusionReport;
 pub use tuning::FlowTuning;
@@ -102,8 +104,11 @@ pub trait CommittedState {
         None
     }
 
+    /// See [`handoff_chain::ChainReader::prefetch_positions`].
+    fn prefetch_positions(&self, _ids: &[TransactionId]) {}
+
     /// See [`handoff_chain::Admission::prefetch_spendings`].
-    fn prefetch_spendings(&self, _transactions: &[Transaction]) {}
+    fn prefetch_spendings(&self, _transactions: &[&Transaction]) {}
 
     /// See [`handoff_chain::Admission::get_cost`].
     fn get_cost(&self, _transaction: &Transaction) -> Option<Cost> {
@@ -241,6 +246,7 @@ impl Mempool {
         transactions: Vec<VerifiedTransaction>,
         conditions: Conditions,
     ) {
+        prefetch_validity(conditions.state, transactions.iter());
         for transaction in transactions {
             self.admit_transaction(self.next_sequence, transaction, false, None, conditions);
             self.next_sequence += 1;
@@ -257,6 +263,9 @@ impl Mempool {
         let decision =
             self.stream.check_batch_room(&transactions, self.max_pending_count, conditions);
         let has_room = decision.as_ref().map(Result::is_ok);
+        if has_room != Some(false) {
+            prefetch_validity(conditions.state, transactions.iter());
+        }
         for transaction in transactions {
             self.admit_transaction(self.next_sequence, transaction, false, has_room, conditions);
             self.next_sequence += 1;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use handoff_types::{Action, Hash, HashedTransaction, Payload, VerifiedTransaction};
 
 use crate::fair_queue::Capacity;
-use crate::item::ItemId;
+use crate::item::{ItemId, prefetch_validity};
 use crate::notices::NOTICE_SEPARATOR;
 use crate::queue::KnownBlocks;
 use crate::{Batch, Class, Conditions, Item, LaneId, Mempool, Purpose, Route, Segment};
@@ -87,24 +87,36 @@ impl Mempool {
         // A proposer that is behind keeps no copy of what a block has. If that block is orphaned, the
         // origin resends the item.
         let has_backlog = self.unverified_queue.count_items() > self.tuning.max_job_length;
-        self.unverified_queue.take_job(&self.chain_id, conditions.now, |lane_id, item| {
-            let id = item.get_id();
-            let is_redundant = match lane_id.0.purpose {
-                Purpose::Propose if !has_backlog => self.proposed.has_held_item(&id),
-                _ => self.proposed.contains(&id),
-            };
-            // With a fee, filling a payload checks each transaction against the state. A second check
-            // would cost as much again, and a validator has just made one. Any other action may be of a
-            // later version, which no block of this epoch may contain.
-            let is_checked_later = matches!(
-                lane_id,
-                (Route { purpose: Purpose::Propose, is_staked: true, .. }, Class::Transfer)
-            ) && item.get_transaction().is_some_and(|transfer| {
-                matches!(transfer.body.action, Action::Transfer { .. })
-                    && conditions.state.get_cost(transfer).is_some()
-            });
-            !is_redundant && (is_checked_later || item.check_validity(conditions.state).is_ok())
-        })
+        let prefetch_state = |transactions: &[HashedTransaction]| {
+            // With a fee, most transactions are checked only when they fill a payload.
+            let first = transactions.first().map(HashedTransaction::get_transaction);
+            if first.is_some_and(|first| conditions.state.get_cost(first).is_none()) {
+                prefetch_validity(conditions.state, transactions.iter());
+            }
+        };
+        self.unverified_queue.take_job(
+            &self.chain_id,
+            conditions.now,
+            prefetch_state,
+            |lane_id, item| {
+                let id = item.get_id();
+                let is_redundant = match lane_id.0.purpose {
+                    Purpose::Propose if !has_backlog => self.proposed.has_held_item(&id),
+                    _ => self.proposed.contains(&id),
+                };
+                // With a fee, filling a payload checks each transaction against the state. A second check
+                // would cost as much again, and a validator has just made one. Any other action may be of a
+                // later version, which no block of this epoch may contain.
+                let is_checked_later = matches!(
+                    lane_id,
+                    (Route { purpose: Purpose::Propose, is_staked: true, .. }, Class::Transfer)
+                ) && item.get_transaction().is_some_and(|transfer| {
+                    matches!(transfer.body.action, Action::Transfer { .. })
+                        && conditions.state.get_cost(transfer).is_some()
+                });
+                !is_redundant && (is_checked_later || item.check_validity(conditions.state).is_ok())
+            },
+        )
     }
 
     /// Takes a batch from the verifier, and returns it if this node should relay it.

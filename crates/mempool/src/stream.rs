@@ -12,6 +12,7 @@ use handoff_types::limits::{MAX_KEY_PROOFS_PER_BLOCK, MAX_STAKE_CHANGES_PER_BLOC
 use handoff_types::{AccountId, Action, TransactionId, VerifiedTransaction, compute_transfer_time};
 
 use crate::item::ItemId;
+use crate::item_table::ItemTable;
 use crate::logged_debits::{DebitSum, LoggedDebits};
 use crate::notices::ExhaustedSenders;
 use crate::proposed::ProposedBlocks;
@@ -208,7 +209,7 @@ fn get_sender_key(item: &Item) -> Option<SenderKey> {
 pub(crate) struct Stream {
     tuning: FlowTuning,
     /// Its order is random, so [`Stream::list_ids`] sorts the keys.
-    entries: HashMap<ItemId, Box<Entry>>,
+    entries: ItemTable<Entry>,
     /// The queues are indexed by [`Class`].
     queues: [ClassQueue; 4],
     /// Each sender's submitted stake changes that have never been sent, oldest first. Only the oldest
@@ -236,7 +237,7 @@ impl Stream {
     pub fn new(tuning: FlowTuning) -> Self {
         Self {
             tuning,
-            entries: HashMap::default(),
+            entries: ItemTable::default(),
             queues: Default::default(),
             unsent_changes: HashMap::default(),
             proposed_ids: VecDeque::new(),
@@ -404,7 +405,7 @@ impl Stream {
     pub fn add_item(&mut self, item: Item, is_submitted: bool, now: Duration) {
         let (id, class) = (item.get_id(), item.get_class(!is_submitted));
         let is_light = is_submitted && self.is_sender_light(&item);
-        let entry = self.entries.entry(id).or_insert_with(|| {
+        let entry = self.entries.get_or_insert_with(id, || {
             let subqueue = match item.get_transaction() {
                 Some(change) if is_submitted && class == Class::StakeChange => {
                     let subqueue = Subqueue::from_stake_change(&change.body.action);
@@ -421,7 +422,7 @@ impl Stream {
             if let Some(subqueue) = subqueue {
                 self.queues[class as usize].unsent[subqueue as usize].push_back((id, now));
             }
-            Box::new(Entry {
+            Entry {
                 item,
                 class,
                 stage: Stage::Unsent,
@@ -431,7 +432,7 @@ impl Stream {
                     .then_some(self.state_number),
                 reserved_amount: 0,
                 debit_limit: None,
-            })
+            }
         });
         if let Some(key) =
             get_sender_key(&entry.item).filter(|_| is_submitted && !entry.is_submitted)
@@ -545,13 +546,18 @@ impl Stream {
     pub fn acknowledge_items(&mut self, is_in_block: impl Fn(&ItemId) -> bool, now: Duration) {
         for ClassQueue { window, .. } in &mut self.queues {
             let in_flight = window.in_flight.iter().map(|(sequence, item)| (*sequence, item.id));
-            for (sequence, id) in in_flight.filter(|(_, id)| is_in_block(id)).collect::<Vec<_>>() {
-                let entry = self.entries.get_mut(&id).expect("the item is in flight");
+            // Each step is a pass over the items, so that its cache misses overlap.
+            let mut items = Vec::from_iter(in_flight.filter(|(_, id)| is_in_block(id)));
+            items.retain(|(_, id)| {
+                let entry = self.entries.get_mut(id).expect("the item is in flight");
                 if !entry.requires_commit() {
-                    window.acknowledge_item(sequence, now);
                     entry.stage = Stage::Proposed;
-                    self.proposed_ids.push_back(id);
                 }
+                !entry.requires_commit()
+            });
+            for (sequence, id) in items {
+                window.acknowledge_item(sequence, now);
+                self.proposed_ids.push_back(id);
             }
         }
     }

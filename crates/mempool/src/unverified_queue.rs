@@ -114,6 +114,7 @@ impl UnverifiedQueue {
         &mut self,
         chain_id: &ChainId,
         now: Duration,
+        prefetch_state: impl Fn(&[HashedTransaction]),
         mut needs_verification: impl FnMut(LaneId, &Item<&HashedTransaction>) -> bool,
     ) -> Vec<Batch<HashedTransaction>> {
         let (mut batches, mut free_count) = (Vec::new(), self.tuning.max_job_length);
@@ -150,6 +151,7 @@ impl UnverifiedQueue {
             barriers.retain(|barrier| needs_verification(lane_id, &Item::Barrier(*barrier)));
             let mut transactions =
                 Vec::from_iter(HashedTransaction::hash_all(chain_id, raw_transactions));
+            prefetch_state(&transactions);
             transactions
                 .retain(|transaction| needs_verification(lane_id, &Item::Transaction(transaction)));
             *allowance -= transactions.len();

@@ -242,11 +242,16 @@ impl Submissions {
             let run = admissions.split_off(..run.count()).filter(|run| !run.is_empty());
             let run = run.expect("each submission is decided once");
             let mut waiter = (Arc::downgrade(submission), 0);
-            for Admission { sequence, id, result } in run.iter().cloned() {
+            // An atomic operation after an insertion would wait for that insertion's cache miss.
+            let references: SmallVec<[_; 1]> = smallvec![waiter.0.clone(); run.len()];
+            for (Admission { sequence, id, result }, reference) in
+                run.iter().cloned().zip(references)
+            {
                 waiter.1 = (sequence - start) as usize;
                 assert_eq!(submission.ids[waiter.1], id, "submission {sequence} has two ids");
-                let result = result
-                    .and_then(|()| add_waiter(table.entry(id), &waiter, submission.submitted_at));
+                let result = result.and_then(|()| {
+                    add_waiter(table.entry(id), (reference, waiter.1), submission.submitted_at)
+                });
                 let state =
                     result.map_or_else(SubmissionState::Resolved, |()| SubmissionState::Admitted);
                 changes.add_change(&waiter, state);
@@ -272,24 +277,34 @@ impl Submissions {
         changes.apply_changes();
     }
 
-    pub fn resolve_ids(&self, resolutions: &[(TransactionId, Resolution)], metrics: &Metrics) {
+    pub fn resolve_ids<'a>(
+        &self,
+        resolutions: &'a [(TransactionId, Resolution)],
+        metrics: &Metrics,
+    ) {
         let (now, mut changes) = (Instant::now(), StateChanges::default());
         let (mut table, mut oldest_commit) = (self.waiters.lock(), None::<Instant>);
-        metrics.record_resolutions(resolutions.iter().filter_map(|(id, resolution)| {
-            let Entry::Occupied(mut entry) = table.entry(*id) else { return None };
-            let Waiters { submitted_at, requests } = entry.get_mut();
+        // This pass has no atomic operation, so that the table's cache misses overlap.
+        let take_waiters = |(id, resolution): &'a (TransactionId, Resolution)| match resolution {
+            Resolution::Stale => table.get_mut(id).map(|Waiters { submitted_at, requests }| {
+                (
+                    Waiters { submitted_at: *submitted_at, requests: std::mem::take(requests) },
+                    resolution,
+                )
+            }),
+            _ => Some((table.remove(id)?, resolution)),
+        };
+        let resolved = Vec::from_iter(resolutions.iter().filter_map(take_waiters));
+        metrics.record_resolutions(resolved.iter().map(|(_, resolution)| *resolution));
+        for (Waiters { submitted_at, requests }, resolution) in resolved {
             if matches!(resolution, Resolution::Committed { .. }) {
-                metrics.record_commit_latency(now.saturating_duration_since(*submitted_at));
-                oldest_commit = Some(oldest_commit.unwrap_or(now).min(*submitted_at));
+                metrics.record_commit_latency(now.saturating_duration_since(submitted_at));
+                oldest_commit = Some(oldest_commit.unwrap_or(now).min(submitted_at));
             }
-            for waiter in requests.drain(..) {
+            for waiter in requests {
                 changes.add_change(&waiter, SubmissionState::Resolved(resolution.clone()));
             }
-            if *resolution != Resolution::Stale {
-                entry.remove();
-            }
-            Some(resolution)
-        }));
+        }
         let mut backlog_start = self.backlog_start.lock();
         *backlog_start = oldest_commit.or(*backlog_start).filter(|_| !table.is_empty());
         drop((table, backlog_start));
@@ -299,7 +314,7 @@ impl Submissions {
 
 fn add_waiter(
     entry: Entry<TransactionId, Waiters>,
-    waiter: &Waiter,
+    waiter: Waiter,
     submitted_at: Instant,
 ) -> Result<(), Resolution> {
     let Waiters { requests, .. } =
@@ -308,7 +323,7 @@ fn add_waiter(
     if requests.len() == MAX_WAITERS_PER_TRANSACTION {
         return Err(Resolution::SenderOverloaded);
     }
-    requests.push(waiter.clone());
+    requests.push(waiter);
     Ok(())
 }
 

@@ -17,7 +17,7 @@ pub trait Admission {
     }
 
     /// May load what [`Admission::get_spending`] will read for `transactions` into the CPU caches.
-    fn prefetch_spendings(&self, _context: &ExecutionContext, _transactions: &[Transaction]) {}
+    fn prefetch_spendings(&self, _context: &ExecutionContext, _transactions: &[&Transaction]) {}
 
     /// Lets a proposer omit the transactions whose fees may be unpaid. It reads no account, and must cover
     /// every transaction that can lower its sender's balance. `None` means that the chain has no fee.

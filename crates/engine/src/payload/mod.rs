@@ -74,7 +74,11 @@ impl CommittedState for ChainState<'_> {
         self.0.get_spending(transaction)
     }
 
-    fn prefetch_spendings(&self, transactions: &[Transaction]) {
+    fn prefetch_positions(&self, ids: &[TransactionId]) {
+        self.0.prefetch_positions(ids);
+    }
+
+    fn prefetch_spendings(&self, transactions: &[&Transaction]) {
         self.0.prefetch_spendings(transactions);
     }
 
