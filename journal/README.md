@@ -131,6 +131,7 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [The baseline, v0.1.0](measurements/baseline.md)
 - [The cost of a transfer, and overload](measurements/capacity-profile.md)
 - [The first second of a connection](measurements/cold-connections.md)
+- [A node's CPU time for each transfer](measurements/cost-of-a-transfer.md)
 - [Other measurements of the fixes' cost](measurements/cost-of-the-fixes.md)
 - [Figures of releases 0.3.0 and 0.4.0](measurements/earlier-figures.md)
 - [Gas of the Solidity light client](measurements/evm-gas.md)

@@ -62,8 +62,8 @@ verifier reaches 63% and 57% of it. The count leaves out carries, transpositions
   per signature at every batch size, against 10 at 128 and 4 at 8,192 for buckets, and 2.5 KB of table per point.
 - Coefficients have 126 bits rather than 128, so that their signed digits fit 128 bits without one more window. An
   invalid batch passes with probability at most 2^-126, which matches the security level of the curve.
-- There is no cache of decompressed keys. It was not built: even with every key cached it would save only 0.2 µs of the
-  roofline, and it would need shared state and an eviction policy.
+- There was no cache of decompressed keys at first: even with every key cached it would save only 0.2 µs of the
+  roofline. [One was added later](../measurements/cost-of-a-transfer.md), which needs no lock.
 
 ## Each change
 
