@@ -50,6 +50,12 @@ groups:
         annotations:
           summary: Validator {{ $labels.account }}{{ with $labels.name }} ({{ printf "%q" . }}){{ end }} at {{ $labels.address }}, with stake {{ printf "%.0f" $value }}, is missing{{ with $labels.contact }}; contact {{ printf "%q" . }}{{ end }}
           runbook: docs/operators/runbook.md#missing-validators
+      - alert: HandoffValidatorSuspended
+        expr: handoff_is_validator_suspended == 1
+        labels: { severity: warning }
+        annotations:
+          summary: The node's validator is suspended until `handoff validator resume`
+          runbook: docs/operators/validator.md#resuming-a-suspended-validator
       - alert: HandoffDiskFilling
         expr: predict_linear(handoff_disk_available_bytes[6h], 7 * 86400) < 0
         for: 1h

@@ -108,6 +108,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Storage: own files, and the vote's sync](decisions/storage.md)
 - [Mailboxes, the signer and the vote counter](decisions/structure.md)
 - [Every node keeps the roots of the log's subtrees](decisions/subtree-roots.md)
+- [A freeze suspends the validators that stay unreachable](decisions/suspensions.md)
 - [The switch: drain or overlap](decisions/switch.md)
 - [Changes to fault tests](decisions/test-changes.md)
 - [The trusted hash names a state](decisions/trusted-state-hash.md)

@@ -10,19 +10,18 @@ import signal
 import sys
 import tempfile
 from collections.abc import Awaitable, Callable, Sequence
-from functools import cache, partial
+from functools import partial
 from pathlib import Path
 
 import aiohttp
 import orjson
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .audit import Audit, wait_for_recovery
 from .check import check_record
 from .client import Client, Endpoint, LivenessError, wait_until
-from .devnet import Devnet
+from .devnet import Devnet, read_owner_key
 from .encoding import compute_chain_id
-from .faults import FAULT_KINDS, FaultInjector
+from .faults import FAULT_KINDS, SUSPENSION_KIND, FaultInjector
 from .record import Run, read_record
 from .upgrade import UPGRADE_POINTS, Upgrade, install_program
 from .workload import Workload
@@ -30,8 +29,10 @@ from .workload import Workload
 
 def parse_fault_kinds(text: str) -> list[str]:
     kinds = {"all": FAULT_KINDS, "none": []}.get(text, text.split(","))
-    if unknown := set(kinds) - set(FAULT_KINDS):
-        raise argparse.ArgumentTypeError(f"expected kinds among {FAULT_KINDS}, actual {sorted(unknown)}")
+    if unknown := set(kinds) - {*FAULT_KINDS, SUSPENSION_KIND}:
+        raise argparse.ArgumentTypeError(
+            f"expected kinds among {[*FAULT_KINDS, SUSPENSION_KIND]}, actual {sorted(unknown)}"
+        )
     return kinds
 
 
@@ -48,7 +49,7 @@ def parse_arguments() -> argparse.Namespace:
         "--faults",
         type=parse_fault_kinds,
         default="all",
-        help=f"all, none, or some of {','.join(FAULT_KINDS)}",
+        help=f"all, none, or some of {','.join(FAULT_KINDS)} and {SUSPENSION_KIND}, which `all` omits",
     )
     devnet.add_argument("--upgrade-from", type=Path, help="an old binary that runs first, before the faults")
     devnet.add_argument("--upgrade-at", choices=UPGRADE_POINTS, default="active")
@@ -76,11 +77,6 @@ def parse_arguments() -> argparse.Namespace:
     if arguments.mode != "check" and arguments.directory and arguments.directory.exists():
         parser.error(f"--directory {arguments.directory} already exists")
     return arguments
-
-
-@cache
-def read_owner_key(path: Path) -> Ed25519PrivateKey:
-    return Ed25519PrivateKey.from_private_bytes(bytes.fromhex(orjson.loads(path.read_bytes())["seeds"][0]))
 
 
 def create_run(seed: int, genesis_path: Path) -> Run:
@@ -200,6 +196,8 @@ def main() -> int:
     if arguments.mode == "devnet":
         names = ("validators", "epoch_seconds", "rate", "churn")
         options = [f"--{name.replace('_', '-')}={getattr(arguments, name)}" for name in names]
+        if SUSPENSION_KIND in arguments.faults:
+            options.append("--max-inactive-epochs=2")
         old_binary = arguments.upgrade_from and install_program(arguments.upgrade_from, directory)
         devnet = Devnet(old_binary or arguments.binary.resolve(), directory, options)
     try:

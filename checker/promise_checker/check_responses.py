@@ -274,7 +274,11 @@ class ResponseChecker:
         epoch = {"protocol_version": 4, "next_protocol_version": None} | epoch
         # A selected version can be withdrawn until the transcript commits.
         changing_names = {"phase", "next_protocol_version"} if epoch["phase"] == "frozen" else {"phase"}
-        for name, value in self.run.epochs[epoch["epoch"]].items():
+        final_epoch = self.run.epochs[epoch["epoch"]]
+        expected = [] if epoch["phase"] == "active" else final_epoch.get("suspended_validators", [])
+        self.require_equal("P1", "suspended_validators", expected, epoch.get("suspended_validators", []))
+        changing_names.add("suspended_validators")
+        for name, value in final_epoch.items():
             if name not in changing_names and not (name in EPOCH_EVENT_FIELDS and epoch[name] is None):
                 self.require_equal("P1", name, value, epoch[name])
         if epoch["phase"] != "ended":

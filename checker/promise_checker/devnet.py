@@ -10,14 +10,21 @@ import os
 import signal
 import subprocess
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 
 import orjson
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .client import Client, Endpoint, LivenessError, wait_until
 
 STOP_TIMEOUT_S = 60
 RETIREMENT_POLL_INTERVAL_S = 3
+
+
+@cache
+def read_owner_key(path: Path) -> Ed25519PrivateKey:
+    return Ed25519PrivateKey.from_private_bytes(bytes.fromhex(orjson.loads(path.read_bytes())["seeds"][0]))
 
 
 @dataclass(eq=False)

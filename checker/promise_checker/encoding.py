@@ -10,7 +10,7 @@ Json = dict[str, Any]
 
 ACTION_TYPES = ["transfer", "join", "leave", "set_stake", "rotate_keys", "set_address"]
 ACTION_TYPES += ["withdraw", "set_owner", "vote", "retract_vote", "accept_ownership", "application"]
-ACTION_TYPES += ["set_operator", "set_metadata", "operate"]
+ACTION_TYPES += ["set_operator", "set_metadata", "operate", "resume"]
 BOUND_FLAG = 0x80
 PROPOSAL_TYPES = ["drop", "remove", "admit", "set_parameters", "freeze_now", "require_bound_signatures"]
 REJECTION_REASONS = [
@@ -33,6 +33,7 @@ REJECTION_REASONS = [
     "no_ownership_offer",
     "displacement_pending",
     "not_operator",
+    "not_suspended",
 ]
 PARAMETER_SIZES = {
     "epoch_duration_ms": 8,
@@ -53,8 +54,10 @@ DEFAULT_EXTENSION: Json = {
     "requires_join_approval": False,
     "has_stake_limits": True,
     "account_fee": "0",
+    "max_inactive_epochs": 0,
 }
-ACCOUNT_FEE_MARKER = b"\x02"
+# The marker and the size of each parameter that precedes has_stake_limits if it is present.
+ADDED_PARAMETERS = {"account_fee": (b"\x02", 16), "max_inactive_epochs": (b"\x03", 4)}
 FIXED_PARAMETERS = ("unbonding_period_ms", "trusting_period_ms", "max_expiry_ms")
 CONTRIBUTION_BYTES = 194
 
@@ -126,6 +129,11 @@ def encode_proven_keys(keys: Json) -> bytes:
     return encode_keys(keys["keys"]) + bytes.fromhex(proofs)
 
 
+def encode_added_parameters(values: Json) -> bytes:
+    items = ADDED_PARAMETERS.items()
+    return b"".join(marker + encode_integer(values[name], size) for name, (marker, size) in items if name in values)
+
+
 def encode_proposal(proposal: Json) -> bytes:
     data = bytes([PROPOSAL_TYPES.index(proposal["type"])])
     if proposal["type"] == "require_bound_signatures":
@@ -134,8 +142,8 @@ def encode_proposal(proposal: Json) -> bytes:
         return data + bytes.fromhex(proposal["account"]) + encode_integer(proposal["stake"])
     if proposal["type"] == "set_parameters":
         for name, size in (PARAMETER_SIZES | EXTENSION_SIZES).items():
-            if name == "has_stake_limits" and "account_fee" in proposal["changes"]:
-                data += ACCOUNT_FEE_MARKER + encode_integer(proposal["changes"]["account_fee"], 16)
+            if name == "has_stake_limits":
+                data += encode_added_parameters(proposal["changes"])
             if name not in FIXED_PARAMETERS:
                 value = proposal["changes"].get(name)
                 data += b"\x00" if value is None else b"\x01" + encode_integer(value, size)
@@ -256,8 +264,8 @@ def compute_genesis_hash(genesis: Json) -> bytes:
     if (parameters := DEFAULT_EXTENSION | spec["parameters"]) != parameters | DEFAULT_EXTENSION:
         data += bytes(8)
         for name, size in EXTENSION_SIZES.items():
-            if name == "has_stake_limits" and int(parameters["account_fee"]):
-                data += ACCOUNT_FEE_MARKER + encode_integer(parameters["account_fee"], 16)
+            if name == "has_stake_limits":
+                data += encode_added_parameters({key: value for key, value in parameters.items() if int(value)})
             data += encode_integer(parameters[name], size)
     data += b"".join(encode_integer(spec["parameters"][name], size) for name, size in PARAMETER_SIZES.items())
     data += encode_integer(len(spec["validators"]), 4)

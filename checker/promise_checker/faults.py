@@ -13,7 +13,7 @@ from random import Random
 
 from .audit import wait_for_recovery
 from .client import Client, LivenessError, wait_until
-from .devnet import Devnet, Node
+from .devnet import Devnet, Node, read_owner_key
 from .encoding import Json
 from .record import Fault, Run
 from .workload import Workload
@@ -31,6 +31,8 @@ FAULT_KINDS = [
     "restart_all_key_committed",
     "power_loss_all",
 ]
+# With this kind, the devnet suspends a validator after two epochs.
+SUSPENSION_KIND = "suspension"
 MAX_FAULTED_STAKE = 0.3
 MAX_ATTEMPTS = 8
 BLOCK_POLL_INTERVAL_S = 0.002
@@ -90,6 +92,8 @@ class FaultInjector:
         nodes = await self.select_nodes()
         if not nodes:
             return None
+        if kind == SUSPENSION_KIND:
+            return await self.suspend_node(nodes[0])
         if kind == "wipe":
             return await self.wipe_disks(nodes)
         if kind == "rollback":
@@ -171,6 +175,23 @@ class FaultInjector:
                 return dict(exchange.body)
             await asyncio.sleep(0.02)
         return {}
+
+    async def suspend_node(self, node: Node) -> Fault:
+        """Kills `node` until its validator has left every set, and then starts and resumes it."""
+        fault = await self.stop_nodes(SUSPENSION_KIND, [node], signal.SIGKILL)
+
+        async def is_done() -> bool:
+            sets = await self.read_sets()
+            return sets is not None and not 0 < compute_stake_fraction([node], sets) < 1 / 3
+
+        await wait_until(f"the suspension of {node.name}", is_done, self.timeout_s + 4 * self.epoch_duration_s)
+        await self.start_nodes(fault, [node])
+        resumption = self.workload.sign(read_owner_key(node.owner_key_path), {"type": "resume"}, 20_000)
+        peer = self.random.choice([other for other in self.devnet.nodes if other is not node])
+        exchange = await self.client.send_request(peer, "submit", resumption)
+        fault.is_effective = exchange.status == 200 and exchange.body["outcome"] == "success"
+        fault.detail = f"resumption: {exchange.describe()}"
+        return fault
 
     async def wipe_disks(self, nodes: list[Node]) -> Fault:
         fault = await self.stop_nodes("wipe", nodes, signal.SIGKILL)

@@ -17,7 +17,7 @@ def is_emergency(proposal: Json) -> bool:
 def is_allowed_for_operator(action: Json) -> bool:
     if "proposal" in action:
         return is_emergency(action["proposal"])
-    return action["type"] in ("rotate_keys", "set_address", "set_metadata")
+    return action["type"] in ("rotate_keys", "set_address", "set_metadata", "resume")
 
 
 class Governance:

@@ -2,7 +2,8 @@
 
 The handoff phase is derived from timestamps, not from the published freeze position. Unbondings are never
 released, so the log must be shorter than the unbonding period. The log does not list the placements that
-show inactivity, so `too_much_unproven_stake` is taken as reported, as is the reason of a rejected vote.
+show inactivity, so `too_much_unproven_stake` is taken as reported, as are the reason of a rejected vote and
+the suspensions that are within their limits.
 """
 
 from bisect import bisect_right
@@ -24,6 +25,7 @@ from .encoding import (
 from .governance import OPERATOR_PROTOCOL_VERSION, Governance, is_allowed_for_operator
 from .proofs import MerkleTree, hash_leaf, verify_ed25519_signature, verify_key_proofs
 from .record import Findings, Run
+from .suspension import find_suspension_error
 
 # Past this position, only every SIGNATURE_SAMPLE_INTERVAL-th transfer signature is verified.
 FULLY_VERIFIED_ENTRY_COUNT = 20_000
@@ -63,6 +65,7 @@ class Replay:
         self.default_account_fee = 0
         self.unbondings: defaultdict[str, list[tuple[int, int]]] = defaultdict(list)
         self.pending = {v["account"]: v | {"keys": v["keys"]["keys"]} for v in run.genesis["spec"]["validators"]}
+        self.suspended: dict[str, Json] = {}
         # Accounts of the genesis have position -1.
         self.first_credit_positions = dict.fromkeys([*self.balances, *self.pending], -1)
         self.sets = [self.get_pending_set()]
@@ -90,15 +93,22 @@ class Replay:
     def get_pending_set(self) -> list[Json]:
         return [self.pending[account] for account in sorted(self.pending)]
 
+    def select_members(self, owner: str) -> dict[str, Json]:
+        """Returns the suspended set if it has the validator of `owner`, and otherwise the pending set."""
+        return self.suspended if owner in self.suspended else self.pending
+
+    def is_registered(self, owner: str) -> bool:
+        return owner in self.select_members(owner)
+
     def get_stake(self, account: str) -> int:
-        return int(self.pending[account]["stake"]) if account in self.pending else 0
+        return int(self.select_members(account)[account]["stake"]) if self.is_registered(account) else 0
 
     def find_epoch(self, position: int) -> int:
         return bisect_right(self.start_positions, position) - 1
 
     def compute_supply(self) -> int:
         unbonding = sum(amount for items in self.unbondings.values() for amount, _ in items)
-        return sum(self.balances.values()) + sum(map(self.get_stake, self.pending)) + unbonding
+        return sum(self.balances.values()) + sum(map(self.get_stake, self.pending | self.suspended)) + unbonding
 
     def execute_log(self, entries: Iterable[Json]) -> None:
         findings, supply = self.findings, self.compute_supply()
@@ -141,6 +151,7 @@ class Replay:
 
     def advance_phase(self, epoch: int, is_frozen: bool, position: int) -> None:
         while len(self.freeze_positions) < epoch + is_frozen:
+            self.suspend_members(len(self.freeze_positions), position)
             self.freeze_positions.append(position)
             self.sets.append(self.get_pending_set())
             if self.departing_accounts:
@@ -150,6 +161,24 @@ class Replay:
             self.joined_accounts.clear()
         while len(self.start_positions) <= epoch:
             self.start_positions.append(position)
+
+    def suspend_members(self, epoch: int, position: int) -> None:
+        """Applies the suspensions that the freeze of `epoch` reports. No run suspends more than MAX_VALIDATORS."""
+        if epoch >= len(self.run.epochs) or not (accounts := self.run.epochs[epoch].get("suspended_validators")):
+            return
+        stakes, parameters = {owner: self.get_stake(owner) for owner in self.pending}, self.get_pending_parameters()
+        error = find_suspension_error(
+            self.run.epochs[epoch], parameters, stakes, self.changed_accounts, len(self.departing_accounts)
+        )
+        self.findings.require("P4", error is None, f"the freeze of epoch {epoch} suspends validators, but {error}")
+        for account in self.pending.keys() & accounts:
+            self.suspended[account] = self.pending.pop(account)
+            self.displacements.pop(account, None)
+        self.update_pending_hash(position)
+
+    def update_pending_hash(self, position: int) -> None:
+        self.superseded_at[self.pending_hash] = position
+        self.pending_hash = compute_set_hash(self.get_pending_set())
 
     def save_account_states(self, log_size: int) -> None:
         for account in self.account_queries.get(log_size, ()):
@@ -235,7 +264,7 @@ class Replay:
 
     def has_validator(self, owner: str, current_epoch: int) -> bool:
         epochs = range(max(current_epoch - 1, 0), current_epoch + 2)
-        return owner in self.pending or any(self.find_account(owner, epoch) for epoch in epochs)
+        return self.is_registered(owner) or any(self.find_account(owner, epoch) for epoch in epochs)
 
     def is_operator(self, entry: Json) -> bool:
         """Returns whether the sender of an `operate` operates the validator that it names."""
@@ -262,6 +291,8 @@ class Replay:
             return self.find_account(sender, entry["epoch"] + 1) is not None
         if action["type"] == "accept_ownership":
             return bool(self.governance.ownership_offers.get(action["account"]) == sender)
+        if sender in self.suspended:
+            return action["type"] in ("resume", "rotate_keys")
         return action["type"] in ("withdraw", "rotate_keys") and sender in self.pending
 
     def charge_fee(self, entry: Json) -> bool:
@@ -316,10 +347,10 @@ class Replay:
                 self.joined_accounts.add(sender)
             else:
                 self.joined_accounts.discard(sender)
-        if action["type"] == "join":
+        if action["type"] in ("join", "resume"):
             self.joined_accounts.add(sender)
             self.governance.admissions.pop(sender, None)
-            if not self.is_in_epoch_set(sender, entry["epoch"]):
+            if not self.is_in_epoch_set(sender, entry["epoch"]) and sender not in self.suspended:
                 self.governance.owner_lock_ends_ms.pop(sender, None)
             if not self.has_validator(sender, entry["epoch"]):
                 self.governance.operators.pop(sender, None)
@@ -371,7 +402,7 @@ class Replay:
     def find_removed_owner(self, account: str, current_epoch: int) -> str:
         epochs = (epoch for epoch in (current_epoch, current_epoch + 1) if self.is_member(account, epoch))
         owners = (self.governance.get_owner(epoch, account) for epoch in epochs)
-        return next((owner for owner in owners if owner in self.pending), account)
+        return next((owner for owner in owners if self.is_registered(owner)), account)
 
     def get_pending_parameters(self) -> Json:
         return self.governance.get_parameters(len(self.sets))
@@ -383,7 +414,7 @@ class Replay:
 
     def remove_members(self, accounts: list[str], effective_epoch: int, position: int) -> None:
         for account in accounts:
-            if account in self.pending:
+            if self.is_registered(account):
                 self.apply_stake_change(account, {"type": "leave"}, effective_epoch, position)
 
     def drop_members(self, entry: Json, epoch: int, accounts: list[str]) -> None:
@@ -430,14 +461,14 @@ class Replay:
         return [self.pending[owner] for owner in owners]
 
     def select_displaced(self, entry: Json) -> str | None:
-        """Returns the member that `entry` displaces, if it is a join into a full set."""
-        action = entry["transaction"]["body"]["action"]
-        if action["type"] != "join" or not self.is_set_full():
+        """Returns the member that `entry` displaces, if it is a join or a resumption into a full set."""
+        sender, action = entry["transaction"]["body"]["sender"], entry["transaction"]["body"]["action"]
+        if action["type"] not in ("join", "resume") or not self.is_set_full():
             return None
         owners = {self.governance.get_owner(len(self.sets) - 1, member["account"]) for member in self.sets[-1]}
         owners -= self.departing_accounts if len(self.pending) < MAX_VALIDATORS else self.changed_accounts
         smallest = min(sorted(owners & self.pending.keys()), key=self.get_stake, default="")
-        return smallest if 0 < self.get_stake(smallest) < int(action["stake"]) else None
+        return smallest if 0 < self.get_stake(smallest) < int(action.get("stake", self.get_stake(sender))) else None
 
     def execute_transfer(self, sender: str, recipient: str, amount: int) -> Outcome:
         if self.balances[sender] < amount:
@@ -456,8 +487,15 @@ class Replay:
         if action["type"] == "accept_ownership":
             is_offered = self.governance.ownership_offers.get(action["account"]) == sender
             return self.find_owner_rejection(entry, action["account"], sender) if is_offered else "no_ownership_offer"
-        if is_join == (sender in self.pending):
+        is_resumption, is_suspended = action["type"] == "resume", sender in self.suspended
+        if is_resumption:
+            if not is_suspended:
+                return "not_suspended"
+            action, is_join = {"type": "join", "stake": self.get_stake(sender)}, True
+        elif is_join == self.is_registered(sender):
             return "already_validator" if is_join else "not_validator"
+        elif is_suspended and action["type"] == "leave":
+            return None
         remaining_accounts = self.pending.keys() - self.departing_accounts - {sender}
         if action["type"] == "leave" and len(remaining_accounts) < parameters["min_validators"]:
             return "too_few_validators"
@@ -474,13 +512,14 @@ class Replay:
                 return "stake_below_mean_share"
             if is_displacement_pending:
                 return "displacement_pending"
-            is_approved = stake <= self.governance.admissions.get(sender, 0)
+            is_approved = is_resumption or stake <= self.governance.admissions.get(sender, 0)
             if is_join and parameters["requires_join_approval"] and not is_approved:
                 return "join_not_approved"
             if is_join and self.is_set_full() and not self.select_displaced(entry):
                 return "too_many_validators"
             if int(action["stake"]) - self.get_stake(sender) > self.balances[sender]:
                 return "insufficient_balance"
+        has_limits &= is_resumption or not is_suspended
         limit_reason = reported_reason if has_limits and reported_reason == "too_much_unproven_stake" else None
         if limit_reason and action["type"] in ("join", "leave", "set_stake", "set_address"):
             return limit_reason
@@ -498,26 +537,28 @@ class Replay:
         return any(self.is_member(account, epoch) or self.find_account(account, epoch) for epoch in epochs)
 
     def find_owner_rejection(self, entry: Json, old_owner: str, new_owner: str) -> str | None:
-        if self.is_in_epoch_set(new_owner, entry["epoch"]) or new_owner in self.pending:
+        if self.is_in_epoch_set(new_owner, entry["epoch"]) or self.is_registered(new_owner):
             return "owner_in_use"
         is_locked = entry["timestamp_ms"] < self.governance.owner_lock_ends_ms.get(old_owner, 0)
         return "owner_changed_recently" if is_locked else None
 
     def apply_stake_change(self, sender: str, action: Json, effective_epoch: int, position: int) -> None:
-        old_stake = self.get_stake(sender)
-        if action["type"] == "leave":
-            del self.pending[sender]
+        old_stake, members = self.get_stake(sender), self.select_members(action.get("account", sender))
+        if action["type"] == "resume":
+            self.pending[sender] = members.pop(sender)
+        elif action["type"] == "leave":
+            del members[sender]
             self.departing_accounts.discard(sender)
             self.governance.ownership_offers.pop(sender, None)
             self.displacements.pop(sender, None)
         elif action["type"] == "accept_ownership":
-            self.pending[sender] = self.pending.pop(action["account"]) | {"account": sender}
+            members[sender] = members.pop(action["account"]) | {"account": sender}
             old_stake = self.get_stake(sender)
         else:
             fields: Json = {name: action[name] for name in ("stake", "address") if name in action}
             if "keys" in action:
                 fields["keys"] = action["keys"]["keys"]
-            self.pending[sender] = self.pending.get(sender, {"account": sender}) | fields
+            members[sender] = members.get(sender, {"account": sender}) | fields
         increase = self.get_stake(sender) - old_stake
         if increase >= 0:
             self.balances[sender] -= increase
@@ -527,5 +568,4 @@ class Replay:
                 increase -= unbondings.pop()[0]
             unbondings.append((-increase, effective_epoch))
         self.stake_change_count += 1
-        self.superseded_at[self.pending_hash] = position
-        self.pending_hash = compute_set_hash(self.get_pending_set())
+        self.update_pending_hash(position)

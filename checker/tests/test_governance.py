@@ -54,7 +54,7 @@ def replay_log(
     return replay
 
 
-@pytest.mark.parametrize("file_name", ["governance.json", "account_fee.json", "operator.json"])
+@pytest.mark.parametrize("file_name", ["governance.json", "account_fee.json", "operator.json", "suspension.json"])
 def test_encodings_match_the_vectors(file_name: str) -> None:
     vectors, genesis = read_vectors(file_name), read_vectors("genesis.json")
     for vector in vectors["entries"]:

@@ -99,6 +99,21 @@ tests:
               summary: The handoff waits for validator bb ("North") at host:7400, with stake 500; contact "ops@north.example"
               runbook: docs/operators/runbook.md#late-handoff
 
+  - name: A node returns after its validator was suspended, and resumes
+    interval: 1m
+    input_series:
+      - series: handoff_is_validator_suspended{instance="a"}
+        values: 0 1 1 0 0
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: HandoffValidatorSuspended
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations:
+              summary: The node's validator is suspended until `handoff validator resume`
+              runbook: docs/operators/validator.md#resuming-a-suspended-validator
+      - { eval_time: 4m, alertname: HandoffValidatorSuspended }
+
   - name: A disk of 1 TB with 400 GB free loses 73 GB a day
     interval: 1m
     input_series:

@@ -54,6 +54,7 @@ pub fn list_operator_actions() -> Vec<(u64, Action)> {
     vec![
         (3, Action::SetOperator { operator: Some(derive_account(20)) }),
         (20, Action::Operate { account: derive_account(3), action: metadata.into() }),
+        (3, Action::Resume {}),
     ]
 }
 

@@ -12,7 +12,7 @@ import {
   hashTagged,
   parseJsonFile,
 } from "./encoding.js";
-import { type ParameterChanges, encodeAccountFee } from "./proposal.js";
+import { type ParameterChanges, encodeAddedParameters } from "./proposal.js";
 import {
   type ProvenKeys,
   computeChainId,
@@ -50,7 +50,11 @@ export interface Genesis {
     parameters: Partial<Record<(typeof PARAMETERS)[number][0], number | string>> &
       Pick<
         ParameterChanges,
-        "transaction_fee" | "requires_join_approval" | "has_stake_limits" | "account_fee"
+        | "transaction_fee"
+        | "requires_join_approval"
+        | "has_stake_limits"
+        | "account_fee"
+        | "max_inactive_epochs"
       >;
     validators: { account: Hex; stake: string; keys: ProvenKeys; address: string }[];
     balances_hash: Hex;
@@ -86,28 +90,32 @@ function encodeValidators(
   );
 }
 
-/** These four parameters are encoded, after eight zero bytes, only if one is not the default. */
+/** These five parameters are encoded, after eight zero bytes, only if one is not the default. */
 function encodeParameterExtension(parameters: Genesis["spec"]["parameters"]): Uint8Array[] {
   const {
     transaction_fee = "0",
     requires_join_approval = false,
     has_stake_limits = true,
     account_fee = "0",
+    max_inactive_epochs = 0,
   } = parameters;
   const fee = encodeInteger("transaction_fee", transaction_fee, 16);
-  const hasAccountFee = BigInt(account_fee) !== 0n;
+  const added = encodeAddedParameters({
+    ...(BigInt(account_fee) !== 0n && { account_fee }),
+    ...(max_inactive_epochs !== 0 && { max_inactive_epochs }),
+  });
   if (
     BigInt(transaction_fee) === 0n &&
     !requires_join_approval &&
     has_stake_limits &&
-    !hasAccountFee
+    added.length === 0
   )
     return [];
   return [
     new Uint8Array(8),
     fee,
     Uint8Array.of(Number(requires_join_approval)),
-    ...encodeAccountFee(hasAccountFee ? account_fee : undefined),
+    ...added,
     Uint8Array.of(Number(has_stake_limits)),
   ];
 }

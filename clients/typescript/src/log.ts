@@ -33,6 +33,7 @@ const REJECTIONS = [
   "no_ownership_offer",
   "displacement_pending",
   "not_operator",
+  "not_suspended",
 ] as const;
 
 export type Rejection = (typeof REJECTIONS)[number];

@@ -21,7 +21,7 @@ export interface ValidatorProfile {
 /** Whether an `operate` action may contain `action`. */
 export function isAllowedForOperator(action: Action): boolean {
   if ("proposal" in action) return ["drop", "remove", "freeze_now"].includes(action.proposal.type);
-  return ["rotate_keys", "set_address", "set_metadata"].includes(action.type);
+  return ["rotate_keys", "set_address", "set_metadata", "resume"].includes(action.type);
 }
 
 export function checkMetadataText(field: string, text: string, maxByteCount: number): void {

@@ -32,6 +32,8 @@ export interface ParameterChanges {
   requires_join_approval?: boolean;
   has_stake_limits?: boolean;
   account_fee?: string;
+  /** 0 suspends no validator. A vote with it needs protocol version 6. */
+  max_inactive_epochs?: number;
 }
 
 /** The changeable parameters in encoding order: name, size in bytes and JSON type. */
@@ -49,13 +51,40 @@ const CHANGE_FIELDS = [
   ["has_stake_limits", 1, "boolean"],
 ] as const;
 
-/** Precedes an `account_fee`, which is encoded before `has_stake_limits` only if it is present. */
-export const ACCOUNT_FEE_MARKER = 2;
+/** These parameters precede `has_stake_limits` if they are present, each after its marker. */
+type AddedParameters = Pick<ParameterChanges, "account_fee" | "max_inactive_epochs">;
+const ACCOUNT_FEE_MARKER = 2;
+const MAX_INACTIVE_EPOCHS_MARKER = 3;
 
-export function encodeAccountFee(fee: string | undefined): Uint8Array[] {
-  return fee === undefined
-    ? []
-    : [Uint8Array.of(ACCOUNT_FEE_MARKER), encodeInteger("account_fee", fee, 16)];
+export function encodeAddedParameters(parameters: AddedParameters): Uint8Array[] {
+  const { account_fee: fee, max_inactive_epochs: count } = parameters;
+  const parts = [];
+  if (fee !== undefined) {
+    parts.push(Uint8Array.of(ACCOUNT_FEE_MARKER), encodeInteger("account_fee", fee, 16));
+  }
+  if (count !== undefined) {
+    const marker = Uint8Array.of(MAX_INACTIVE_EPOCHS_MARKER);
+    parts.push(marker, encodeInteger("max_inactive_epochs", count, 4));
+  }
+  return parts;
+}
+
+/** Returns the parameters, and the boolean that follows them. */
+export function readAddedParameters(reader: Reader): [AddedParameters, boolean] {
+  const parameters: AddedParameters = {};
+  let nextByte = reader.readNumber(1);
+  if (nextByte === ACCOUNT_FEE_MARKER) {
+    parameters.account_fee = String(reader.readInteger(16));
+    nextByte = reader.readNumber(1);
+  }
+  if (nextByte === MAX_INACTIVE_EPOCHS_MARKER) {
+    parameters.max_inactive_epochs = reader.readNumber(4);
+    nextByte = reader.readNumber(1);
+  }
+  if (nextByte > 1) {
+    throw createMalformedError(`has_stake_limits begins with ${nextByte}, expected 0 or 1`);
+  }
+  return [parameters, nextByte === 1];
 }
 
 /** `accounts` has 1 to 32 items, in increasing order. */
@@ -87,14 +116,15 @@ function readAccounts(reader: Reader): Hex[] {
   return reader.readHex(32 * reader.readNumber(4)).match(/.{64}/g) ?? [];
 }
 
-function encodeChanges({ account_fee, ...changes }: ParameterChanges): Uint8Array[] {
-  const unknownName = Object.keys(changes).find((key) => CHANGE_FIELDS.every(([it]) => it !== key));
+function encodeChanges(changes: ParameterChanges): Uint8Array[] {
+  const names = [...CHANGE_FIELDS.map(([name]) => name), "account_fee", "max_inactive_epochs"];
+  const unknownName = Object.keys(changes).find((key) => !names.includes(key));
   if (unknownName !== undefined) {
     throw createMalformedError(`${unknownName} is not a parameter that can change`);
   }
   return CHANGE_FIELDS.flatMap(([name, size]) => {
     const value = changes[name];
-    const prefix = name === "has_stake_limits" ? encodeAccountFee(account_fee) : [];
+    const prefix = name === "has_stake_limits" ? encodeAddedParameters(changes) : [];
     if (value === undefined) return [...prefix, Uint8Array.of(0)];
     const integer = typeof value === "boolean" ? Number(value) : value;
     return [...prefix, Uint8Array.of(1), encodeInteger(name, integer, size)];
@@ -105,12 +135,10 @@ function readChanges(reader: Reader): ParameterChanges {
   const readBoolean = () => reader.readVariant([false, true]);
   const entries: [string, unknown][] = [];
   for (const [name, size, type] of CHANGE_FIELDS) {
-    const tag =
-      name === "has_stake_limits"
-        ? reader.readVariant([false, true, "account_fee"] as const)
-        : readBoolean();
-    if (tag === "account_fee") entries.push([tag, String(reader.readInteger(16))]);
-    if (!(tag === "account_fee" ? readBoolean() : tag)) continue;
+    const [added, isPresent] =
+      name === "has_stake_limits" ? readAddedParameters(reader) : [{}, readBoolean()];
+    entries.push(...Object.entries(added));
+    if (!isPresent) continue;
     if (type === "boolean") entries.push([name, readBoolean()]);
     else
       entries.push([

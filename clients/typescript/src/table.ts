@@ -3,7 +3,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 
 import { type Hex, Reader, bytesToHex, concatBytes, decodeHex, hashTagged } from "./encoding.js";
-import { ACCOUNT_FEE_MARKER } from "./proposal.js";
+import { readAddedParameters } from "./proposal.js";
 import type { SignedMessage } from "./statement.js";
 
 const MANIFEST_VERSION = 1;
@@ -28,7 +28,7 @@ function decodeTableHashes(manifest: Hex): Hex[] {
     reader.readBytes(32); // genesis_hash
     if (reader.readInteger(8) === 0n) {
       reader.readBytes(16 + 1); // transaction_fee, requires_join_approval
-      if (reader.readNumber(1) === ACCOUNT_FEE_MARKER) reader.readBytes(16 + 1); // account_fee, has_stake_limits
+      readAddedParameters(reader); // account_fee, max_inactive_epochs, has_stake_limits
       reader.readBytes(8); // epoch_duration_ms
     }
     reader.readBytes(68); // The rest of the parameters.

@@ -49,6 +49,7 @@ const ACTION_TYPES = [
   "set_operator",
   "set_metadata",
   "operate",
+  "resume",
 ] as const;
 
 export interface ProvenKeys {
@@ -62,7 +63,7 @@ export interface ProvenKeys {
 export type Action =
   | { type: "transfer"; recipient: Hex; amount: string; reference: string }
   | { type: "join"; stake: string; keys: ProvenKeys; address: string }
-  | { type: "leave" }
+  | { type: "leave" | "resume" }
   | { type: "set_stake"; stake: string }
   | { type: "rotate_keys"; keys: ProvenKeys }
   | { type: "set_address"; address: string }
@@ -167,6 +168,7 @@ function encodeActionFields(action: Action): Uint8Array[] {
         encodeString(action.address),
       ];
     case "leave":
+    case "resume":
       return [];
     case "set_stake":
       return [encodeInteger("stake", action.stake, 8)];
@@ -220,6 +222,7 @@ function readAction(reader: Reader, isNested = false): Action {
         address: reader.readString(),
       };
     case "leave":
+    case "resume":
       return { type };
     case "set_stake":
       return { type, stake: String(reader.readInteger(8)) };

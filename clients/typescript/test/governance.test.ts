@@ -13,9 +13,13 @@ interface Vectors {
   genesis_hash: string;
 }
 
-const files = ["governance.json", "account_fee.json", "application.json", "operator.json"].map(
-  (name) => JSON.parse(readVectorFile(name)) as Vectors,
-);
+const files = [
+  "governance.json",
+  "account_fee.json",
+  "application.json",
+  "operator.json",
+  "suspension.json",
+].map((name) => JSON.parse(readVectorFile(name)) as Vectors);
 const seed = hexToBytes(transactionVectors.sender_seed);
 
 test("withdrawals, owner changes and votes are signed and decoded", () => {

@@ -81,6 +81,15 @@ pub struct LateHandoff {
     pub total_stake: Amount,
 }
 
+/// A validator that is in no future set until `handoff validator resume`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Suspension {
+    /// Its present owner.
+    pub account: AccountId,
+    /// The first epoch whose set lacks it.
+    pub first_epoch: Epoch,
+}
+
 /// The file system of the data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DiskUsage {

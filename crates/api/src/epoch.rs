@@ -60,6 +60,10 @@ pub struct EpochInfo {
     /// The first position whose stake change takes effect two epochs after this one.
     pub freeze_position: Option<Position>,
     pub freeze_timestamp_ms: Option<u64>,
+    /// The members that this epoch's freeze has suspended, in increasing order. It is omitted if there
+    /// are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub suspended_validators: Vec<AccountId>,
     /// When the next epoch's transcript was committed.
     pub transcript_timestamp_ms: Option<u64>,
     /// When the next epoch started.

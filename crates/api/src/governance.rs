@@ -1,6 +1,6 @@
 //! Proposals, parameters and the limits on stake changes.
 
-use handoff_types::{AccountId, Amount, Epoch, Parameters, Proposal, Stake};
+use handoff_types::{AccountId, Amount, Epoch, Parameters, Proposal, Stake, Validator};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -47,6 +47,23 @@ pub struct OwnershipOffer {
     pub new_owner: AccountId,
 }
 
+/// A current validator that more than 2/3 of the stake has reported as unreachable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct InactiveEpochs {
+    /// Its present owner.
+    pub account: AccountId,
+    /// The epochs with such a report since it was last reached. See `max_inactive_epochs`.
+    pub epoch_count: u32,
+}
+
+/// A validator that is in no future set until it resumes. Its stake is bonded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SuspendedValidator {
+    pub validator: Validator,
+    /// The first epoch whose set lacks it.
+    pub first_epoch: Epoch,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GovernanceInfo {
     pub epoch: Epoch,
@@ -78,4 +95,10 @@ pub struct GovernanceInfo {
     /// there are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub departing_validators: Vec<AccountId>,
+    /// The validators that are on the way to a suspension. It is omitted if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub inactive_epochs: Vec<InactiveEpochs>,
+    /// It is ordered by account, and omitted if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub suspended_validators: Vec<SuspendedValidator>,
 }

@@ -25,7 +25,9 @@ mod upgrade;
 pub use account::{ParseAccountError, format_checksummed_account, parse_account};
 pub use balance::{AccountEntries, BalanceInfo, BalanceProofInfo, MAX_REWOUND_ENTRIES};
 pub use cursor::Cursor;
-pub use diagnosis::{AbsenceReason, DiskUsage, HandoffGate, LateHandoff, MissingValidator};
+pub use diagnosis::{
+    AbsenceReason, DiskUsage, HandoffGate, LateHandoff, MissingValidator, Suspension,
+};
 pub use epoch::*;
 pub use error::*;
 pub use governance::*;

@@ -7,7 +7,7 @@ use handoff_types::{
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{DiskUsage, EpochPhase, LateHandoff, MissingValidator, ProtocolStatus};
+use crate::{DiskUsage, EpochPhase, LateHandoff, MissingValidator, ProtocolStatus, Suspension};
 
 /// Whether a node signs consensus messages after its last start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
@@ -116,13 +116,16 @@ pub struct Status {
 
     /// This node's validator in `local_epoch`. `null` on a non-voting node.
     pub validator: Option<AccountId>,
+    /// It is present while this node's validator is suspended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub suspension: Option<Suspension>,
     /// Whether another node holds the lease of this node's remote signer, and so runs its validator.
     #[serde(default)]
     pub is_standby: bool,
     /// Whether the frozen next set names this node.
     pub is_next_validator: bool,
-    /// Whether this node is ready, no current, frozen or pending set names it or a validator whose
-    /// keys it has lost, and it has verified a checkpoint under the key of `local_epoch`.
+    /// Whether this node is ready, no current, frozen, pending or suspended set names it or a validator
+    /// whose keys it has lost, and it has verified a checkpoint under the key of `local_epoch`.
     /// A leaver may stop once this is true. It is also true before
     /// a join, until the first checkpoint height after the join commits.
     pub has_retired: bool,

@@ -148,6 +148,7 @@ impl ChainReader {
             start_position: info.start_position,
             start_timestamp_ms: info.start_timestamp_ms,
             freeze_position: info.freeze_position,
+            suspended_validators: info.suspended_validators,
             anchor_hash: transcript.anchor_hash,
             transcript: transcript.transcript,
         })

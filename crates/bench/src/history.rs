@@ -55,6 +55,8 @@ pub struct EpochRecord {
     pub start_position: Position,
     pub start_timestamp_ms: u64,
     pub freeze_position: Option<Position>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub suspended_validators: Vec<AccountId>,
     /// With the sets, this determines the DKG session of `transcript`.
     pub anchor_hash: Hash,
     #[serde(with = "hex_encoded")]

@@ -216,6 +216,11 @@ async fn run_cluster(
             .extend(faults.check_outdated_nodes().await.err().map(|error| format!("{error:#}")));
         report.errors.extend(cluster.check_processes().err().map(|error| error.to_string()));
         report.errors.extend(report.faults.iter().filter_map(|fault| fault.find_error()));
+        for account in report.handoffs.iter().flat_map(|handoff| &handoff.suspended_validators) {
+            if !report.faults.iter().any(|fault| fault.has_target(account)) {
+                report.errors.push(format!("validator {account} was suspended without a fault"));
+            }
+        }
     }
     Ok(report)
 }

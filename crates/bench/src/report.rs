@@ -111,6 +111,9 @@ pub struct HandoffReport {
     pub validators: usize,
     pub joined: usize,
     pub left: usize,
+    /// Those of the `left` validators that the freeze has suspended.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub suspended_validators: Vec<AccountId>,
     /// The share of the ten largest outgoing validators in the outgoing and in the incoming set.
     #[serde(default)]
     pub ten_largest_stake_fractions: [f64; 2],
@@ -132,6 +135,7 @@ impl HandoffReport {
         self.joined =
             incoming.validators.iter().filter(|member| !is_outgoing(member.account)).count();
         self.left = outgoing.validators.len() + self.joined - self.validators;
+        self.suspended_validators.clone_from(&outgoing.suspended_validators);
         self.transcript_bytes = get_encoded_size(&incoming.transcript);
         let mut largest = Vec::from_iter(outgoing.validators.iter());
         largest.sort_by_key(|member| std::cmp::Reverse(member.stake));

@@ -131,6 +131,15 @@ define_scenario_tests! {
     promises_hold_with_withholding_and_equivocating_aggregators: "faulty_aggregators",
 }
 
+#[test]
+fn the_chain_keeps_handing_off_while_40_percent_of_stake_dies() {
+    let report = run_small_scenario("dying_stake");
+    let handoffs = report["handoffs"].as_array().unwrap().iter();
+    let lists = handoffs.filter_map(|handoff| handoff["suspended_validators"].as_array());
+    assert_eq!(lists.flatten().count(), 4);
+    assert_eq!((sum_handoffs(&report, "left"), sum_handoffs(&report, "joined")), (4, 0));
+}
+
 /// Asserts that each fault's node led, and that another led before the fault ended.
 fn assert_leaders_were_replaced(report: &Value) {
     for fault in report["faults"].as_array().unwrap() {

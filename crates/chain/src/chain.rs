@@ -5,11 +5,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use handoff_epoch::{BlockExecutor, EpochMachine, EpochTransition};
+use handoff_epoch::{BlockExecutor, EpochMachine, EpochTransition, assess_reachability};
 use handoff_types::merkle::Frontier;
 use handoff_types::{
     AccountId, Block, ChainHead, Epoch, EpochState, Feature, Genesis, Hash, LogEntry, Parameters,
-    Position, ProtocolVersion, PublicKey, Transaction, TransactionId, ValidatorSet,
+    Position, ProtocolVersion, PublicKey, ReconfigurationCommand, Transaction, TransactionId,
+    ValidatorSet,
 };
 use parking_lot::RwLock;
 
@@ -77,9 +78,11 @@ impl Chain {
         let (state, capacity) = (&mut self.0.state, block.payload.transactions.len());
         let interval_ms = state.parameters.checkpoint_interval_ms;
         let previous_interval = state.machine.head.timestamp_ms / interval_ms;
+        let previous_view = state.machine.state.clone();
+        let protocol_version = block.get_protocol_version(&previous_view);
         let mut executor = Executor {
             parameters: &state.parameters,
-            protocol_version: block.get_protocol_version(&state.machine.state),
+            protocol_version,
             ended_epochs: &state.ended_epochs,
             frontier: &mut state.frontier,
             replay_buckets: &mut state.replay_buckets,
@@ -105,7 +108,15 @@ impl Chain {
             || (is_time_ahead && head.height.0.is_multiple_of(interval_blocks));
         match transition {
             EpochTransition::LeadersSelected => {
-                state.application.get_validator_policy_mut().record_placement(&state.machine.state);
+                let policy = state.application.get_validator_policy_mut();
+                policy.record_placement(&state.machine.state);
+                if protocol_version.has_feature(Feature::Suspension)
+                    && let Some(ReconfigurationCommand::Placement(placement)) =
+                        &block.payload.command
+                {
+                    let results = assess_reachability(&previous_view, placement);
+                    policy.record_reachability(&state.machine.state, &results);
+                }
             }
             EpochTransition::EpochEntered { ended } => {
                 let changed = state
@@ -163,7 +174,25 @@ struct Executor<'a> {
     leaf_hashes: Vec<Hash>,
 }
 
-impl Executor<'_> {
+impl<'a> Executor<'a> {
+    fn build_context<'b>(
+        &self,
+        epoch_state: &'b EpochState,
+        timestamp_ms: u64,
+    ) -> ExecutionContext<'b>
+    where
+        'a: 'b,
+    {
+        ExecutionContext {
+            parameters: self.parameters,
+            epoch_state,
+            timestamp_ms,
+            log_size: self.frontier.get_size(),
+            protocol_version: self.protocol_version,
+            ended_epochs: self.ended_epochs,
+        }
+    }
+
     /// Skips the transactions that may not commit in this block. Their state is loaded first, so
     /// that the cache misses overlap.
     fn execute_batch(
@@ -211,6 +240,18 @@ impl BlockExecutor for Executor<'_> {
         self.frontier
     }
 
+    fn suspend_validators(
+        &mut self,
+        epoch_state: &EpochState,
+        timestamp_ms: u64,
+    ) -> Vec<AccountId> {
+        if !self.protocol_version.has_feature(Feature::Suspension) {
+            return Vec::new();
+        }
+        let context = self.build_context(epoch_state, timestamp_ms);
+        self.application.get_validator_policy_mut().suspend_validators(&context)
+    }
+
     fn select_next_validators(&self) -> ValidatorSet {
         self.application.get_validator_policy().get_pending_set().build_validator_set()
     }
@@ -243,14 +284,7 @@ impl BlockExecutor for Executor<'_> {
         timestamp_ms: u64,
         transactions: &[Transaction],
     ) {
-        let context = ExecutionContext {
-            parameters: self.parameters,
-            epoch_state,
-            timestamp_ms,
-            log_size: self.frontier.get_size(),
-            protocol_version: self.protocol_version,
-            ended_epochs: self.ended_epochs,
-        };
+        let context = self.build_context(epoch_state, timestamp_ms);
         self.application.begin_block(&context);
         self.replay_index.write().remove_expired(self.replay_buckets, timestamp_ms);
         let digest_batches = self.digests.chunks(PREFETCH_BATCH_LENGTH);

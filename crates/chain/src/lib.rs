@@ -39,6 +39,7 @@ pub use builder::{SnapshotBuilder, SnapshotError};
 pub use chain::{Chain, ExecutedBlock};
 pub use chunk::{Chunk, ChunkId, Storable};
 pub use fingerprints::PageFingerprints;
+pub use handoff_epoch::Reachability;
 pub use increment::{ChunkChange, PartReader, StoredChunk};
 pub use index::HashIndex;
 pub use manifest::{Manifest, SNAPSHOT_FORMAT_VERSION};

@@ -97,6 +97,13 @@ impl Snapshot {
         self.get_validator_policy().get_pending_set().values().collect()
     }
 
+    /// Returns the members of the pending set, and then the suspended validators.
+    pub fn iter_registered_validators(&self) -> impl Iterator<Item = &Validator> {
+        let policy = self.get_validator_policy();
+        let sets = [policy.get_pending_set()].into_iter().chain(policy.get_suspended_set());
+        sets.flat_map(|set| set.values())
+    }
+
     pub fn get_queries(&self) -> &dyn Queries {
         self.application.as_ref()
     }

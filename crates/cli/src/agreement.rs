@@ -13,7 +13,7 @@ use handoff_client::verifier::MAX_CLOCK_DRIFT_MS;
 use handoff_ledger::compute_default_account_fee;
 use handoff_node::files::{self, FileError};
 use handoff_types::{
-    AccountId, Amount, BalancesHasher, GenesisSpec, Hash, Parameters, Registration,
+    AccountId, Amount, BalancesHasher, Feature, GenesisSpec, Hash, Parameters, Registration,
     check_dialable_address,
 };
 use serde_json::{Value, json};
@@ -63,6 +63,19 @@ impl Balances {
             parameters.account_fee = default_fee;
         }
     }
+}
+
+/// Fills in the default `max_inactive_epochs` of a new chain, unless the file at `path` states a value.
+pub fn complete_inactive_epochs(parameters: &mut Parameters, path: Option<&Path>) -> Result<()> {
+    #[derive(Default, serde::Deserialize)]
+    struct ExplicitLimit {
+        max_inactive_epochs: Option<u32>,
+    }
+    let ExplicitLimit { max_inactive_epochs } =
+        path.map_or(Ok(Default::default()), files::read_toml)?;
+    parameters.max_inactive_epochs =
+        max_inactive_epochs.unwrap_or(parameters.compute_default_inactive_epochs());
+    Ok(())
 }
 
 /// Fails if the file at `path` has two rows of an account that `is_candidate` selects.
@@ -139,6 +152,10 @@ impl Expectations {
             self.balances.as_deref().map(|path| check_balances(path, spec)).transpose()?;
         if let Some(path) = &self.parameters {
             let mut expected: Parameters = files::read_toml(path)?;
+            if spec.protocol_version.is_some_and(|version| version.has_feature(Feature::Suspension))
+            {
+                complete_inactive_epochs(&mut expected, Some(path))?;
+            }
             // Only the balances determine the default account fee, and an earlier release omitted it.
             if expected.account_fee.0 == 0 && spec.parameters.account_fee.0 > 0 {
                 match &balances {

@@ -16,7 +16,9 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use crate::Program;
-use crate::agreement::{Balances, Expectations, check_new_spec, describe_spec};
+use crate::agreement::{
+    Balances, Expectations, check_new_spec, complete_inactive_epochs, describe_spec,
+};
 use crate::config::ConfigPath;
 use crate::exit::Exit;
 use crate::keys::Prover;
@@ -104,7 +106,8 @@ fn read_parameters(path: Option<&Path>, is_ledger: bool) -> Result<Parameters> {
     struct ExplicitFee {
         transaction_fee: Option<Amount>,
     }
-    let parameters = path.map_or(Ok(Parameters::default()), files::read_toml)?;
+    let mut parameters = path.map_or(Ok(Parameters::default()), files::read_toml)?;
+    complete_inactive_epochs(&mut parameters, path)?;
     let ExplicitFee { transaction_fee } = path.map_or(Ok(Default::default()), files::read_toml)?;
     if is_ledger && transaction_fee.is_none() {
         return Err(Exit::InvalidInput.create_error(format!(

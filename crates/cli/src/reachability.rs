@@ -3,6 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use handoff_client::NodeClient;
+use handoff_client::api::ErrorCode;
 use handoff_network::{Network, Settings};
 use handoff_node::files::Seed;
 use handoff_signer::Keyring;
@@ -66,14 +68,14 @@ async fn check_new_address(
 
 #[derive(clap::Args)]
 pub struct ReachabilityCheck {
-    /// Submit a join, a key rotation or an address even if this machine cannot reach its node
+    /// Submit a join, a resumption, a key rotation or an address even if this machine cannot reach its node
     #[arg(long)]
     skip_reachability_check: bool,
 }
 
 impl ReachabilityCheck {
-    /// Passes unless `body` is an uncommitted join, rotation or change of address whose node does not answer.
-    /// The transactions of `batch` are submitted with it, and may commit first.
+    /// Passes unless `body` is an uncommitted join, resumption, rotation or change of address whose node
+    /// does not answer. The transactions of `batch` are submitted with it, and may commit first.
     pub async fn check_transaction(
         &self,
         body: &TransactionBody,
@@ -83,7 +85,10 @@ impl ReachabilityCheck {
     ) -> Result<()> {
         let is_checked = matches!(
             body.action.get_inner_action(),
-            Action::Join { .. } | Action::RotateKeys { .. } | Action::SetAddress { .. }
+            Action::Join { .. }
+                | Action::RotateKeys { .. }
+                | Action::SetAddress { .. }
+                | Action::Resume {}
         );
         if self.skip_reachability_check || !is_checked {
             return Ok(());
@@ -100,6 +105,14 @@ impl ReachabilityCheck {
             return round_trip.map(drop).context(advice);
         }
         let sets = nodes.query(async |node| node.get_next_validators().await).await?;
+        let fetch_suspended = async |node: &NodeClient| match node.get_governance().await {
+            // An application without the staking module has no suspensions.
+            Err(error) if error.get_code() == Some(ErrorCode::UnknownRoute) => Ok(Vec::new()),
+            result => result.map(|governance| governance.suspended_validators),
+        };
+        let suspended = nodes.query(fetch_suspended).await?;
+        let members = (sets.pending.validators.iter())
+            .chain(suspended.iter().map(|suspended| &suspended.validator));
         let own_actions = batch
             .iter()
             .filter(|other| other.body.get_principal() == body.get_principal())
@@ -111,7 +124,7 @@ impl ReachabilityCheck {
                 })
         };
         let (own_members, other_members): (Vec<_>, Vec<_>) =
-            sets.pending.validators.iter().partition(|member| is_own(&member.account));
+            members.partition(|member| is_own(&member.account));
         let future_address = own_actions.clone().rev().find_map(|action| match action {
             Action::Join { address, .. } | Action::SetAddress { address } => Some(address),
             _ => None,
@@ -125,6 +138,14 @@ impl ReachabilityCheck {
             _ if own_members.is_empty() && !is_joining => Ok(()),
             (Action::RotateKeys { keys }, Some(address)) => {
                 measure_round_trip(chain_id, keys.keys.identity_key, address).await.map(drop)
+            }
+            (Action::Resume {}, Some(address)) if !is_joining => {
+                let future_keys = own_actions.clone().rev().find_map(|action| match action {
+                    Action::RotateKeys { keys } => Some(&keys.keys),
+                    _ => None,
+                });
+                let identity_key = future_keys.unwrap_or(&own_members[0].keys).identity_key;
+                measure_round_trip(chain_id, identity_key, address).await.map(drop)
             }
             (Action::SetAddress { address }, _) => {
                 let others =

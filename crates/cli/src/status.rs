@@ -112,6 +112,7 @@ fn print_status(status: &Status, output: &Output) -> Result<()> {
         "height": status.height,
         "log_size": status.log_size,
         "validator": status.validator.map_or("none".into(), |account| account.to_string()),
+        "suspension": status.suspension,
         "is_standby": status.is_standby.then_some(true),
         "share_count": status.dkg.share_count,
         "has_valid_shares": status.dkg.has_valid_shares,

@@ -56,6 +56,8 @@ pub enum Command {
     },
     /// Stop being a validator. The stake returns after the unbonding period
     Leave(Sender),
+    /// Return a suspended validator to the set. Start its node first
+    Resume(Sender),
     /// Bond or unbond the difference to a new stake
     SetStake {
         /// The new total
@@ -175,6 +177,7 @@ impl Command {
                 let profiles = nodes.query(async |node| node.get_validator_profiles().await);
                 return output.print_result(&profiles.await?);
             }
+            Self::Resume(sender) => (sender, Action::Resume {}, None),
             Self::Leave(sender) => (sender, Action::Leave {}, None),
             Self::SetStake { stake, sender } => (sender, Action::SetStake { stake }, None),
             Self::SetAddress { address: Address { address }, sender } => {

@@ -45,6 +45,10 @@ pub struct DevnetArguments {
     /// The number of validators whose keys are in a remote signer. They stay in the set.
     #[arg(long, default_value_t = 0)]
     pub remote_signers: u16,
+    /// The number of epochs after which an unreachable validator is suspended, or 0 for never
+    /// [default: those of a day].
+    #[arg(long)]
+    pub max_inactive_epochs: Option<u32>,
     /// Holds the keys, data and logs. The files of an earlier devnet in it are replaced.
     #[arg(long, default_value = "devnet")]
     pub directory: PathBuf,
@@ -107,16 +111,26 @@ pub fn run_devnet(
     application: Option<String>,
     build_action: Option<fn(u64) -> Action>,
 ) -> Result<()> {
-    let DevnetArguments { validators, epoch_seconds, rate, churn, remote_signers, directory } =
-        arguments;
+    let DevnetArguments {
+        validators,
+        epoch_seconds,
+        rate,
+        churn,
+        remote_signers,
+        max_inactive_epochs,
+        directory,
+    } = arguments;
     ensure!(
         remote_signers <= validators,
         "--remote-signers is {remote_signers}, expected at most {validators}"
     );
     ensure!(epoch_seconds >= 0.1, "--epoch-seconds is {epoch_seconds}, expected at least 0.1");
-    let parameters =
+    let mut parameters =
         Parameters { epoch_duration_ms: (epoch_seconds * 1000.0) as u64, ..Default::default() };
     parameters.validate().context("--epoch-seconds")?;
+    parameters.max_inactive_epochs =
+        max_inactive_epochs.unwrap_or(parameters.compute_default_inactive_epochs());
+    parameters.validate().context("--max-inactive-epochs")?;
     let load = LoadSettings { rate: rate.into(), build_action, ..LoadSettings::default() };
     load.validate(0).context("--rate")?;
     let churn = ChurnSettings {

@@ -43,8 +43,8 @@ pub struct ReplicaStatus {
     pub view: Arc<EpochState>,
     /// The newest lineage that this node knows. That of `view` follows once `Recover` has committed.
     pub lineage: handoff_types::Lineage,
-    /// The members that a freeze at `head` would select.
-    pub pending_members: Arc<[MemberIdentity]>,
+    /// The members that a freeze at `head` would select, and the suspended validators.
+    pub registered_members: Arc<[MemberIdentity]>,
     /// The parameters of the current epoch.
     pub parameters: handoff_types::Parameters,
     pub head: ChainHead,
@@ -85,9 +85,9 @@ impl ReplicaStatus {
         sets.flat_map(|set| set.get_members()).map(MemberIdentity::from)
     }
 
-    /// Yields the members of the current, the frozen and the pending set, in that order.
+    /// Yields the members of the current, the frozen, the pending and the suspended set, in that order.
     pub fn iter_members(&self) -> impl Iterator<Item = MemberIdentity> {
-        self.iter_live_members().chain(self.pending_members.iter().copied())
+        self.iter_live_members().chain(self.registered_members.iter().copied())
     }
 }
 

@@ -17,6 +17,7 @@ mod commands;
 mod leaders;
 mod machine;
 mod placement;
+mod reachability;
 mod trust;
 mod versions;
 
@@ -24,4 +25,5 @@ pub use commands::{CommandError, match_command, verify_command};
 pub use leaders::{predict_first_leader, select_first_leader};
 pub use machine::{BlockExecutor, EpochMachine, EpochTransition};
 pub use placement::compute_preference;
+pub use reachability::{Reachability, assess_reachability};
 pub use trust::{get_trusted_at_ms, has_trust_expired};

@@ -22,6 +22,12 @@ use crate::versions::{add_announcements, select_version};
 pub trait BlockExecutor {
     fn get_log(&self) -> &Frontier;
 
+    /// Takes inactive members out of the next set, and returns them in increasing order. It is called
+    /// directly before [`Self::select_next_validators`], at chain time `timestamp_ms`.
+    fn suspend_validators(&mut self, _state: &EpochState, _timestamp_ms: u64) -> Vec<AccountId> {
+        Vec::new()
+    }
+
     /// Returns the set of the next epoch. It is called once in each epoch, at the freeze.
     fn select_next_validators(&self) -> ValidatorSet;
 
@@ -138,7 +144,7 @@ impl EpochMachine {
         &mut self,
         is_requested: bool,
         parameters: &Parameters,
-        executor: &impl BlockExecutor,
+        executor: &mut impl BlockExecutor,
     ) -> Option<EpochTransition> {
         let timestamp_ms = self.head.timestamp_ms;
         let age_ms = timestamp_ms.saturating_sub(self.state.summary.start_timestamp_ms);
@@ -149,8 +155,10 @@ impl EpochMachine {
         if !matches!(self.state.phase, Phase::Active) || !is_due {
             return None;
         }
+        let suspended_accounts = executor.suspend_validators(&self.state, timestamp_ms);
         self.start_session(executor.select_next_validators());
         let state = self.make_state_mut();
+        state.summary.suspended_accounts = suspended_accounts;
         state.summary.freeze_position = Some(Position(executor.get_log().get_size()));
         state.summary.freeze_timestamp_ms = Some(timestamp_ms);
         Some(EpochTransition::Frozen)
@@ -354,6 +362,7 @@ fn build_state(
         freeze_position: None,
         freeze_timestamp_ms: None,
         transcript_timestamp_ms: None,
+        suspended_accounts: Vec::new(),
     };
     EpochState {
         summary,

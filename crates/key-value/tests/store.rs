@@ -9,12 +9,16 @@ use handoff_client::verifier::{TrustedState, VerifyError, read_state_value};
 use handoff_key_value::{AtomicWrite, KeyValueStore, MAX_OPERATION_COUNT, Operation, WriteResult};
 use handoff_ledger::testing::{TestChain, build_parameters, build_transfer, derive_account};
 use handoff_types::{
-    Action, Epoch, Outcome, ProtocolVersion, Rejection, Stake, StateProof, encode,
+    Action, Epoch, Outcome, Parameters, ProtocolVersion, Rejection, Stake, StateProof, encode,
 };
 use serde_json::{Value, json};
 
 fn create_chain(protocol_version: ProtocolVersion) -> TestChain {
-    let template = TestChain::with_current_rules(6, build_parameters());
+    create_configured_chain(protocol_version, build_parameters())
+}
+
+fn create_configured_chain(protocol_version: ProtocolVersion, parameters: Parameters) -> TestChain {
+    let template = TestChain::with_current_rules(6, parameters);
     let mut spec = template.genesis.spec;
     spec.protocol_version = Some(protocol_version);
     let mut chain = TestChain::from_spec(spec, template.balances);
@@ -249,4 +253,19 @@ fn a_proof_shows_a_value_or_an_absence_and_nothing_else() {
         std::fs::write(path, format!("{expected:#}\n")).unwrap();
     }
     assert_eq!(serde_json::from_slice::<Value>(&std::fs::read(path).unwrap()).unwrap(), expected);
+}
+
+#[test]
+fn an_inactive_validator_is_suspended_and_resumes_from_a_snapshot() {
+    let parameters = Parameters { max_inactive_epochs: 2, ..build_parameters() };
+    let chain = &mut create_configured_chain(ProtocolVersion::V6, parameters);
+    assert_eq!(chain.finish_epoch_without(&[0]), []);
+    assert_eq!(chain.finish_epoch_without(&[0]), [derive_account(0)]);
+    chain.finish_epoch();
+    let chunks = chain.ledger.encode_chunks().map(Ok::<_, Infallible>);
+    chain.ledger = Chain::from_chunks::<KeyValueStore>(chunks).unwrap();
+    let outcome = chain.commit_action(0, Action::Resume {});
+    assert_eq!(outcome, Outcome::StakeChanged { effective_epoch: Epoch(4) });
+    chain.finish_epoch();
+    assert_eq!(chain.ledger.get_view().get_validators().get_members().len(), 4);
 }

@@ -37,7 +37,9 @@ fn is_allowance_eligible(entry: &LogEntry) -> bool {
     let is_unauthorized = match entry.outcome {
         Outcome::Rejected(Rejection::NoOwnershipOffer | Rejection::NotOperator) => true,
         // An operator's entry is free even if its validator is not in the set that the action needs.
-        Outcome::Rejected(Rejection::NotValidator) => !matches!(action, Action::Operate { .. }),
+        Outcome::Rejected(Rejection::NotValidator | Rejection::NotSuspended) => {
+            !matches!(action, Action::Operate { .. })
+        }
         _ => false,
     };
     action.is_free_for_validators() && !is_unauthorized
@@ -121,7 +123,8 @@ impl Ledger {
     ) -> Vec<FreeAction> {
         let offers = self.staking.get_ownership_offers().keys();
         let acceptances = offers.map(|account| FreeAction::AcceptOwnership { account: *account });
-        let actions = [FreeAction::Vote, FreeAction::Withdraw, FreeAction::RotateKeys];
+        let actions =
+            [FreeAction::Vote, FreeAction::Withdraw, FreeAction::RotateKeys, FreeAction::Resume];
         let profiles = self.staking.iter_profiles(context.epoch_state);
         let profile_actions = [FreeAction::SetOperator, FreeAction::SetMetadata]
             .into_iter()

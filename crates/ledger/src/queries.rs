@@ -10,7 +10,7 @@ use crate::Ledger;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Account {
     pub balance: Amount,
-    /// Its stake in the pending set, which includes every accepted change.
+    /// Its stake in the pending or the suspended set, which includes every accepted change.
     pub bonded_stake: Stake,
     /// Oldest first.
     pub unbondings: Vec<Unbonding>,
@@ -76,7 +76,8 @@ impl LedgerQueries for Snapshot {
             get_ledger(self).staking.iter_unreleased().filter(|it| it.account == *account);
         Account {
             balance: self.get_balance(account),
-            bonded_stake: self.get_pending_validator(account).map_or(Stake(0), |it| it.stake),
+            bonded_stake: (get_ledger(self).staking.find_registered_member(account))
+                .map_or(Stake(0), |member| member.stake),
             unbondings: releases.map(|it| it.describe_unbonding(&self.get_context())).collect(),
         }
     }
@@ -117,6 +118,7 @@ impl Ledger {
         let Self { accounts, staking, .. } = self;
         let balances = accounts.build_balances().iter_rows().map(|(_, balance)| balance.0);
         let stakes = (staking.get_state().pending_set.values().map(|member| member.stake))
+            .chain(staking.iter_suspended_members().map(|(member, _)| member.stake))
             .chain(staking.iter_unreleased().map(|release| release.stake));
         Amount(balances.chain(stakes.map(|stake| stake.0.into())).sum())
     }

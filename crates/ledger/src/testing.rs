@@ -265,6 +265,40 @@ impl TestChain {
         self.finish_epoch();
     }
 
+    /// Commits a placement with the reports of the current validators. `find_unreachable` maps a
+    /// reporter to the validators that it cannot reach, or to `None` if the placement omits its report.
+    pub fn commit_reports(
+        &mut self,
+        find_unreachable: impl Fn(&AccountId) -> Option<Vec<AccountId>>,
+    ) {
+        let view = self.ledger.get_view();
+        let members = view.get_validators().get_members();
+        let reports = members.iter().zip(0..).filter_map(|(reporter, index)| {
+            let unreachable = find_unreachable(&reporter.account)?;
+            let measure = |member: &Validator| match unreachable.contains(&member.account) {
+                true => UNKNOWN_ROUND_TRIP_MS,
+                false => 1,
+            };
+            let round_trips_ms: Vec<_> = members.iter().map(measure).collect();
+            Some(RoundTripReport::new(view, index, &round_trips_ms, |_| Default::default()))
+        });
+        let placement = Arc::new(Placement::new(view, reports));
+        let sequence = placement.sequence;
+        self.commit_block(Vec::new(), Some(ReconfigurationCommand::Placement(placement)));
+        assert_eq!(self.ledger.get_view().get_placement_sequence(), sequence + 1);
+    }
+
+    /// Runs an epoch in which no validator reaches those of `seeds`, and returns the accounts that its
+    /// freeze has suspended. The phase must be `Active`.
+    pub fn finish_epoch_without(&mut self, seeds: &[u64]) -> Vec<AccountId> {
+        let accounts: Vec<_> = seeds.iter().copied().map(derive_account).collect();
+        self.commit_reports(|reporter| (!accounts.contains(reporter)).then(|| accounts.clone()));
+        self.advance_phase();
+        let suspended_accounts = self.ledger.get_view().summary.suspended_accounts.clone();
+        self.finish_epoch();
+        suspended_accounts
+    }
+
     /// Builds the generation of a recovery plan that keeps the blocks up to the head.
     pub fn build_generation(&self, number: u64) -> Generation {
         let view = self.ledger.get_view();

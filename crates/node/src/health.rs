@@ -81,7 +81,7 @@ fn list_accounts_at_address(replica: &ReplicaStatus, record: &ValidatorRecord) -
     let sets =
         [replica.view.get_validators()].into_iter().chain(replica.view.get_next_validators());
     let staking = Staking::find_in_snapshot(&replica.head_state);
-    (sets.flat_map(|set| set.get_members()).chain(replica.head_state.list_pending_validators()))
+    (sets.flat_map(|set| set.get_members()).chain(replica.head_state.iter_registered_validators()))
         .filter(|member| record.address.as_ref() == Some(&member.address))
         .map(|member| member.account)
         .filter(|account| staking.is_none_or(|staking| staking.has_changed_owner(account)))
@@ -97,7 +97,7 @@ fn build_validator_record(
 ) -> Option<ValidatorRecord> {
     let mut accounts: Vec<_> =
         replica.iter_members().filter(is_match).map(|member| member.account).collect();
-    let pending = replica.head_state.list_pending_validators();
+    let pending: Vec<_> = replica.head_state.iter_registered_validators().collect();
     if !pending.iter().any(|member| accounts.contains(&member.account)) {
         accounts
             .extend(previous.iter().flat_map(|record| list_accounts_at_address(replica, record)));
@@ -130,7 +130,7 @@ impl Node {
         !self.has_identity(member) && self.network.is_connected(&member.identity_key)
     }
 
-    /// Whether a current, frozen or pending set names this node, or the validator that it ran.
+    /// Whether a current, frozen, pending or suspended set names this node, or the validator that it ran.
     pub(crate) fn is_in_any_set(&self, replica: &ReplicaStatus) -> bool {
         if replica.own_index.is_some() || self.is_standby() {
             return true;

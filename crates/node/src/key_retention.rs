@@ -12,12 +12,11 @@ fn is_key_named(state: &Snapshot, identity_key: &PublicKey) -> bool {
     view.get_validators().find_identity(identity_key).is_some()
         || view.get_next_validators().is_some_and(|set| set.find_identity(identity_key).is_some())
         || state
-            .list_pending_validators()
-            .iter()
+            .iter_registered_validators()
             .any(|member| member.keys.identity_key == *identity_key)
 }
 
-/// Returns `loaded` with the keys of `previous` that the current, frozen or pending set names.
+/// Returns `loaded` with the keys of `previous` that the current, frozen, pending or suspended set names.
 /// Without a `state`, every previous key may be named.
 pub(crate) fn retain_named_keys(
     previous: &Keyring,

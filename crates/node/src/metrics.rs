@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use handoff_api::{MissingValidator, UpgradeProgress};
-use handoff_chain::ExecutedBlock;
+use handoff_chain::{ExecutedBlock, Snapshot};
 use handoff_engine::{RecoveryState, ReplicaStatus, Resolution};
 use handoff_network::Traffic;
 use handoff_remote_signer::RemoteSigner;
+use handoff_staking::Staking;
 use handoff_sync::SyncStage;
 use handoff_types::{Channel, Outcome, Phase, Time, Transport};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -161,6 +162,7 @@ impl Metrics {
         register_traffic(registry, node);
         register_diagnosis(registry, node);
         register_protocol(registry, node, &status);
+        register_suspensions(registry, &status.head_state);
         register_resources(registry, node);
         crate::stores::register_metrics(registry, node);
         register_participation(registry, node, &status);
@@ -252,6 +254,7 @@ fn register_diagnosis(registry: &mut Registry, node: &Node) {
         ("chain_stopped_seconds", "Since the last commit of a stopped chain, or 0", Some(diagnosis.chain_stopped_for_ms.map_or(0.0, convert_to_seconds))),
         ("missing_stake_ratio", "The part of the stake that is unheard or cannot vote", Some(diagnosis.missing_stake.0 as f64 / diagnosis.total_stake.0 as f64)),
         ("is_address_unreachable", "1 if neither this validator nor another has reached its registered address", Some(diagnosis.is_address_unreachable.into())),
+        ("is_validator_suspended", "1 if this node's validator is suspended", Some(diagnosis.suspension.is_some().into())),
         ("is_late", "1 if the running handoff is late", Some(late.is_some().into())),
         ("disk_available_bytes", "Free space for the data directory", disk.map(|it| it.available_bytes as f64)),
         ("disk_total_bytes", "The size of the data directory's file system", disk.map(|it| it.total_bytes as f64)),
@@ -285,6 +288,20 @@ fn register_protocol(registry: &mut Registry, node: &Node, status: &ReplicaStatu
         family.get_or_create(&labels).set(validator.stake.0 as f64);
     }
     registry.register("outdated_validator_stake", "The stake of each validator that lacks the next version", family);
+}
+
+fn register_suspensions(registry: &mut Registry, state: &Snapshot) {
+    let Some(staking) = Staking::find_in_snapshot(state) else { return };
+    let [stakes, epoch_counts] = [(); 2].map(|()| Family::<_, Gauge<f64, AtomicU64>>::default());
+    for (member, _) in staking.iter_suspended_members() {
+        stakes.get_or_create(&[("account", member.account.to_string())]).set(member.stake.0 as f64);
+    }
+    for (account, count) in staking.iter_inactive_epoch_counts() {
+        epoch_counts.get_or_create(&[("account", account.to_string())]).set(count.into());
+    }
+    registry.register("suspended_validator_stake", "The stake of each suspended validator", stakes);
+    let help = "Each unreachable validator's count toward max_inactive_epochs";
+    registry.register("validator_inactive_epochs", help, epoch_counts);
 }
 
 fn register_resources(registry: &mut Registry, node: &Node) {

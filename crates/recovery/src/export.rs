@@ -70,8 +70,8 @@ pub(crate) fn get_last_parameters(state: &Snapshot) -> Parameters {
     last_change.map_or_else(|| state.get_next_parameters().clone(), |(_, parameters)| parameters)
 }
 
-/// Returns the pending set and the unbonding stake. The stake of a departing member counts as
-/// unbonding, so that the set meets `max_validators`.
+/// Returns the pending set and the unbonding stake. The stake of a departing or a suspended member
+/// counts as unbonding, so that the set meets `max_validators` and has no validator that is known to be down.
 pub(crate) fn partition_stake(state: &Snapshot) -> (Vec<&Validator>, Vec<(AccountId, Amount)>) {
     let departing_accounts =
         summarize_governance(state).map_or(Vec::new(), |summary| summary.departing_validators);
@@ -79,7 +79,10 @@ pub(crate) fn partition_stake(state: &Snapshot) -> (Vec<&Validator>, Vec<(Accoun
         .list_pending_validators()
         .into_iter()
         .partition(|member| departing_accounts.contains(&member.account));
-    let departing = departing.iter().map(|member| (member.account, Amount(member.stake.0.into())));
+    let suspended = state.get_validator_policy().get_suspended_set();
+    let departing =
+        (departing.into_iter().chain(suspended.into_iter().flat_map(|set| set.values())))
+            .map(|member| (member.account, Amount(member.stake.0.into())));
     let releases = Staking::find_in_snapshot(state).into_iter().flat_map(Staking::iter_unreleased);
     let unbonding = releases.map(|release| (release.account, Amount(release.stake.0.into())));
     (remaining, unbonding.chain(departing).collect())

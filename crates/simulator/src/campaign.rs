@@ -5,6 +5,8 @@
 //! stay below 1/3 of the stake in every past set and in every set that could still be frozen. Beside
 //! them, a new key counts like a lost disk until it has recovered.
 
+mod suspensions;
+
 use std::time::Duration;
 
 use handoff_consensus::Schedule;
@@ -35,8 +37,8 @@ const SLOW_PROPOSAL_GAP: Duration = Duration::from_millis(1900);
 
 /// An even `seed` injects faults, heals them and checks liveness. An odd one checks the bounds on
 /// delay and work beside generative adversaries. `validator_count` defaults to a number from 4 to 10.
-/// Without it, some even seeds then run a prolonged fault on a second network. Every other even seed
-/// also repeats its faults during a rolling upgrade.
+/// Without it, some even seeds then run a prolonged fault, or suspensions, on a second network. Every
+/// other even seed also repeats its faults during a rolling upgrade.
 pub fn run_seed(seed: u64, validator_count: Option<usize>) -> Result<Report, Violation> {
     let mut report = run_random_faults(seed, validator_count, false)?;
     if seed % 4 == 2 {
@@ -46,6 +48,7 @@ pub fn run_seed(seed: u64, validator_count: Option<usize>) -> Result<Report, Vio
     }
     if validator_count.is_none() {
         run_prolonged_fault(seed, &mut report)?;
+        suspensions::run_suspensions(seed, &mut report)?;
     }
     Ok(report)
 }
@@ -162,6 +165,7 @@ fn sample_config(seed: u64, validator_count: Option<usize>, randomness: &mut Ran
         protocol_version: NEW_VERSION,
         has_stake_limits: randomness.sample_chance(85),
         transaction_fee: Amount(randomness.sample_choice([0, 3])),
+        max_inactive_epochs: 0,
         chain: ChainConfig {
             stakes,
             epoch_duration_ms: if has_long_epochs {
@@ -497,6 +501,11 @@ impl Campaign {
         self.simulation.inject_fault(&half, fault, duration + Duration::from_millis(500))
     }
 
+    fn has_uncommitted_change(&self) -> bool {
+        let mut ids = self.change.iter().map(|(id, _)| id).chain(&self.decision.ids);
+        ids.any(|id| !self.simulation.get_model().positions.contains_key(id))
+    }
+
     fn change_membership(&mut self) -> Result<(), Violation> {
         let simulation = &self.simulation;
         let is_removable = |node: &NodeIndex| {
@@ -507,8 +516,7 @@ impl Campaign {
             return self.simulation.remove_node(node);
         }
         let model = simulation.get_model();
-        let mut ids = self.change.iter().map(|(id, _)| id).chain(&self.decision.ids);
-        if ids.any(|id| !model.positions.contains_key(id)) {
+        if self.has_uncommitted_change() {
             return Ok(());
         }
         if self.randomness.sample_chance(20) {

@@ -49,10 +49,11 @@ pub fn format_address(owner: usize) -> String {
 
 impl Chain {
     pub fn get_shared(config: &Config) -> Arc<Self> {
-        type Key = (ChainConfig, bool, Amount, ProtocolVersion);
+        type Key = (ChainConfig, bool, Amount, ProtocolVersion, u32);
         static CHAINS: Mutex<BTreeMap<Key, Arc<Chain>>> = Mutex::new(BTreeMap::new());
         let Config { has_stake_limits, transaction_fee, protocol_version, .. } = *config;
-        let key = (config.chain.clone(), has_stake_limits, transaction_fee, protocol_version);
+        let (chain, epoch_count) = (config.chain.clone(), config.max_inactive_epochs);
+        let key = (chain, has_stake_limits, transaction_fee, protocol_version, epoch_count);
         let cached = CHAINS.lock().get(&key).cloned();
         cached.unwrap_or_else(|| {
             let chain = Arc::new(Self::run_ceremony(config));
@@ -63,7 +64,12 @@ impl Chain {
 
     fn run_ceremony(config: &Config) -> Self {
         let Config {
-            chain: ref config, has_stake_limits, transaction_fee, protocol_version, ..
+            chain: ref config,
+            has_stake_limits,
+            transaction_fee,
+            protocol_version,
+            max_inactive_epochs,
+            ..
         } = *config;
         let randomness = &mut Randomness::from_seed(0);
         let config_hash = hash_parts(&[format!("{config:?}").as_bytes()]);
@@ -97,6 +103,7 @@ impl Chain {
                 max_validators: limits::MAX_VALIDATORS as u16,
                 has_stake_limits,
                 transaction_fee,
+                max_inactive_epochs,
                 ..Parameters::default()
             },
             validators: config.stakes.iter().enumerate().map(register).collect(),

@@ -190,6 +190,13 @@ impl Checker {
             "height {height} is {:?}, not {stage:?}",
             record.stage
         );
+        let suspended_accounts = &view.summary.suspended_accounts;
+        require!(
+            stage == Stage::Active || *suspended_accounts == expected.suspended_accounts,
+            StakeChanges,
+            "the freeze of epoch {epoch} has suspended {suspended_accounts:?}, expected {:?}",
+            expected.suspended_accounts
+        );
         let (active, expected_versions) = (view.get_active_version(), record.versions);
         let next = match view.get_next_epoch() {
             Some((next, _)) => next.protocol_version,

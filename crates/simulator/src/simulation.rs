@@ -38,6 +38,8 @@ pub struct Config {
     pub has_stake_limits: bool,
     /// The genesis parameter.
     pub transaction_fee: Amount,
+    /// The genesis parameter. Unless it is 0, a set may have at most 160 validators.
+    pub max_inactive_epochs: u32,
     /// The version of epoch 0, and the newest one of the program with which each node starts.
     pub protocol_version: ProtocolVersion,
     /// The largest one-way delay between two nodes, without faults.
@@ -69,6 +71,7 @@ impl Config {
             seed,
             has_stake_limits: true,
             transaction_fee: Amount(0),
+            max_inactive_epochs: 0,
             protocol_version: crate::NEW_VERSION,
             chain: ChainConfig {
                 stakes,

@@ -28,6 +28,9 @@ pub enum StakeChange {
     SetAddress {
         node: NodeIndex,
     },
+    Resume {
+        node: NodeIndex,
+    },
 }
 
 pub(crate) type Stakes = BTreeMap<AccountId, u64>;
@@ -105,6 +108,7 @@ impl Simulation {
                 )
             }
             StakeChange::Leave { node } => (node, Action::Leave {}, "leaves"),
+            StakeChange::Resume { node } => (node, Action::Resume {}, "resumptions"),
             StakeChange::SetStake { node, stake } => {
                 (node, Action::SetStake { stake: Stake(stake) }, "stake changes")
             }

@@ -2,7 +2,8 @@
 //!
 //! The pending set is the result of every accepted change, and is always a valid set. A freeze
 //! copies it, so an accepted change takes effect unless `drops` removes its validator. An
-//! increase leaves the balance at once. A decrease joins the queue of `releases`.
+//! increase leaves the balance at once. A decrease joins the queue of `releases`. A change of a
+//! suspended validator affects no set, so the limits of the pending set apply only to its resumption.
 
 use handoff_chain::{ExecutionContext, ProvenValidator};
 use handoff_types::{
@@ -12,6 +13,14 @@ use handoff_types::{
 
 use crate::owners::EpochSet;
 use crate::{Release, StakeFunds, Staking, StakingState, require};
+
+/// The member that an entry into a full set displaces.
+pub(crate) struct Displacement {
+    account: AccountId,
+    stake: Stake,
+    /// Whether it has an accepted change, and so stays for one more epoch.
+    is_deferred: bool,
+}
 
 impl Staking {
     /// Executes a system action, and changes nothing if it returns an error. Any other action has
@@ -28,17 +37,20 @@ impl Staking {
         {
             self.authorize_action(context, sender, free_action)?;
         }
-        let get_member =
-            || self.state.pending_set.get_proven_member(sender).ok_or(Rejection::NotValidator);
+        let get_member = || self.find_registered_member(sender).ok_or(Rejection::NotValidator);
+        let is_suspended = self.is_suspended(sender);
         let member = match action {
             Action::Transfer { .. } | Action::Application { .. } => {
                 return Err(Rejection::NoEffect);
             }
+            Action::Join { .. } if is_suspended => return Err(Rejection::AlreadyValidator),
             Action::Join { stake, keys, address } => {
                 let (account, address) = (*sender, address.clone());
                 let member = Validator { account, stake: *stake, keys: keys.keys.clone(), address };
                 return self.join_set(context, funds, member, keys);
             }
+            Action::Resume {} => return self.resume_member(context, sender),
+            Action::Leave {} if is_suspended => None,
             Action::Leave {} => {
                 self.check_leave(context, &*get_member()?)?;
                 None
@@ -52,7 +64,9 @@ impl Staking {
                 self.check_displacement(context.epoch_state, sender, *stake)?;
                 check_balance(funds, sender, stake.0.saturating_sub(old.stake.0))?;
                 let member = old.clone().with_stake(*stake);
-                self.check_pending_change(context, Some(&old), Some(&member))?;
+                if !is_suspended {
+                    self.check_pending_change(context, Some(&old), Some(&member))?;
+                }
                 Some(member)
             }
             Action::RotateKeys { keys } => {
@@ -84,7 +98,9 @@ impl Staking {
         let effective_epoch = context.epoch_state.get_effective_epoch();
         match member {
             Some(member) => {
-                self.check_repeated_change(context, &member)?;
+                if !is_suspended {
+                    self.check_repeated_change(context, &member)?;
+                }
                 self.insert_member(context, funds, member);
             }
             None => self.remove_member(context, *sender),
@@ -105,7 +121,8 @@ impl Staking {
         require(stake >= parameters.min_stake, Rejection::StakeTooLow)?;
         require(stake >= self.compute_min_stake(context), Rejection::StakeBelowMeanShare)?;
         let is_approved = governance.admissions.get(account).is_some_and(|max| stake <= *max);
-        require(is_approved || !parameters.requires_join_approval, Rejection::JoinNotApproved)?;
+        let needs_approval = parameters.requires_join_approval && !self.is_suspended(account);
+        require(is_approved || !needs_approval, Rejection::JoinNotApproved)?;
         let mut displaced = None;
         if self.iter_remaining_members().count() >= parameters.max_validators.into() {
             displaced = self.select_displaced_member(context, stake);
@@ -114,7 +131,30 @@ impl Staking {
         Ok((is_approved, displaced))
     }
 
-    /// An approved join is exempt from the limit on unproven stake, so that a small set can grow.
+    /// Checks the limits on unproven stake for a joining or resuming `member`. An approved one is
+    /// exempt, so that a small set can grow. The last argument is from [`Self::check_join_eligibility`].
+    pub(crate) fn check_entry_limits(
+        &self,
+        context: &ExecutionContext,
+        member: &Validator,
+        (is_approved, displaced): (bool, Option<&Validator>),
+    ) -> Result<Option<Displacement>, Rejection> {
+        let is_deferred = context.has_feature(Feature::DeferredDisplacement)
+            && displaced.is_some_and(|old| self.has_pending_change(context.epoch_state, old));
+        if !is_approved {
+            self.check_pending_change(context, displaced, Some(member))?;
+            if is_deferred {
+                self.check_pending_change(context, None, Some(member))?;
+            }
+            self.check_repeated_change(context, member)?;
+        }
+        Ok(displaced.map(|old| Displacement {
+            account: old.account,
+            stake: old.stake,
+            is_deferred,
+        }))
+    }
+
     fn join_set(
         &mut self,
         context: &ExecutionContext,
@@ -122,57 +162,50 @@ impl Staking {
         member: Validator,
         keys: &ProvenKeys,
     ) -> Result<Outcome, Rejection> {
-        let (account, stake, state) = (member.account, member.stake, context.epoch_state);
-        let (is_approved, displaced) = self.check_join_eligibility(context, &account, stake)?;
+        let Validator { account, stake, .. } = member;
+        let eligibility = self.check_join_eligibility(context, &account, stake)?;
         check_balance(funds, &account, stake.0)?;
-        let is_deferred = context.has_feature(Feature::DeferredDisplacement)
-            && displaced.is_some_and(|member| self.has_pending_change(state, member));
-        if !is_approved {
-            self.check_pending_change(context, displaced, Some(&member))?;
-            if is_deferred {
-                self.check_pending_change(context, None, Some(&member))?;
-            }
-            self.check_repeated_change(context, &member)?;
-        }
+        let displacement = self.check_entry_limits(context, &member, eligibility)?;
         let member = self.check_keys(context, &member, keys)?;
 
-        let displaced = displaced.map(|member| (member.account, member.stake));
         self.insert_member(context, funds, member);
-        let is_returning = self.is_in_epoch_set(state, &account);
-        let StakingState {
-            governance,
-            owners,
-            displacements,
-            owner_lock_ends_ms,
-            pending_changes,
-            extension,
-            ..
-        } = self.make_state_mut();
+        if !self.is_in_epoch_set(context.epoch_state, &account) {
+            let state = self.make_state_mut();
+            state.owner_lock_ends_ms.remove(&account);
+            state.extension.profiles.remove(&account);
+        }
+        Ok(self.complete_entry(context, account, displacement))
+    }
+
+    /// Records that the validator of `account` has entered the pending set, by a join or a resumption.
+    pub(crate) fn complete_entry(
+        &mut self,
+        context: &ExecutionContext,
+        account: AccountId,
+        displacement: Option<Displacement>,
+    ) -> Outcome {
+        let StakingState { governance, owners, displacements, pending_changes, .. } =
+            self.make_state_mut();
         governance.admissions.remove(&account);
         if context.has_feature(Feature::PendingChangeRecord) {
             pending_changes.joined_accounts.insert(account);
         }
-        if !is_returning {
-            owner_lock_ends_ms.remove(&account);
-            extension.profiles.remove(&account);
-        }
-        let current_set = EpochSet::get_current(state);
-        if owners.find_member(current_set, &account).is_none() {
+        if owners.find_member(EpochSet::get_current(context.epoch_state), &account).is_none() {
             governance.unreachable_counts.remove(&account);
         }
         let effective_epoch = context.epoch_state.get_effective_epoch();
-        let Some((displaced_account, displaced_stake)) = displaced else {
-            return Ok(Outcome::StakeChanged { effective_epoch });
+        let Some(displaced) = displacement else {
+            return Outcome::StakeChanged { effective_epoch };
         };
         if context.has_feature(Feature::RecordedDisplacements) {
-            displacements.insert(account, (effective_epoch, displaced_stake));
+            displacements.insert(account, (effective_epoch, displaced.stake));
         }
-        if is_deferred {
-            pending_changes.record_departure(context, displaced_account);
+        if displaced.is_deferred {
+            pending_changes.record_departure(context, displaced.account);
         } else {
-            self.remove_member(context, displaced_account);
+            self.remove_member(context, displaced.account);
         }
-        Ok(Outcome::Displaced { effective_epoch, account: displaced_account })
+        Outcome::Displaced { effective_epoch, account: displaced.account }
     }
 
     /// Peers are addressed by identity key across the previous, current and next sets, so one
@@ -184,10 +217,10 @@ impl Staking {
         proven: &ProvenKeys,
     ) -> Result<ProvenValidator, Rejection> {
         let (view, keys) = (context.epoch_state, &proven.keys);
-        let pending = self.state.pending_set.iter().map(|(owner, member)| (*owner, member));
+        let registered = self.state.pending_set.iter().chain(&*self.get_suspensions().members);
         let is_duplicate = EpochSet::iter_sets(view)
             .flat_map(|set| self.get_owners().iter_members(set))
-            .chain(pending)
+            .chain(registered.map(|(owner, member)| (*owner, member)))
             .chain(self.iter_replacement_members().map(|member| (member.account, member)))
             .filter(|(owner, _)| owner != account)
             .any(|(_, other)| {
@@ -207,9 +240,14 @@ impl Staking {
         member: ProvenValidator,
     ) {
         let (account, new_stake) = (member.account, member.stake.0);
+        let is_suspended = self.is_suspended(&account);
         let state = self.make_state_mut();
-        state.pending_changes.record_change(context, account);
-        let old = state.pending_set.insert_member(member);
+        let old = if is_suspended {
+            state.extension.suspensions.members.insert_member(member)
+        } else {
+            state.pending_changes.record_change(context, account);
+            state.pending_set.insert_member(member)
+        };
         let old_stake = old.map_or(0, |old| old.stake.0);
         if new_stake > old_stake {
             let increase = Amount((new_stake - old_stake).into());
@@ -219,13 +257,14 @@ impl Staking {
         }
     }
 
-    /// Does nothing if `account` is not in the pending set.
+    /// Does nothing if `account` is in neither the pending nor the suspended set.
     pub(crate) fn remove_member(&mut self, context: &ExecutionContext, account: AccountId) {
         let state = self.make_state_mut();
         state.owners.offers.remove(&account);
         state.displacements.remove(&account);
         state.pending_changes.remove_account(&account);
-        if let Some(old) = state.pending_set.remove_member(&account) {
+        let suspended = state.extension.suspensions.remove_member(&account);
+        if let Some(old) = state.pending_set.remove_member(&account).or(suspended) {
             self.unbond_stake(context, account, old.stake);
         }
         self.prune_owner_locks(context);
@@ -259,6 +298,10 @@ impl Staking {
             (FreeAction::SetOperator | FreeAction::SetMetadata, _) => {
                 self.has_validator(state, sender)
             }
+            (FreeAction::Resume, _) => {
+                return require(self.is_suspended(sender), Rejection::NotSuspended);
+            }
+            (FreeAction::RotateKeys, _) => self.is_registered(sender),
             (FreeAction::Vote, _) => {
                 owners.find_member(EpochSet::get_current(state), sender).is_some()
             }

@@ -162,8 +162,8 @@ impl Staking {
         Ok(Outcome::VoteRecorded)
     }
 
-    /// Returns the owners of the pending validators that `accounts` name. An account names one
-    /// validator: the first that it has in the current, the frozen or the pending set. Earlier
+    /// Returns the owners of the pending and suspended validators that `accounts` name. An account names
+    /// one validator: the first that it has in the current, the frozen or those two sets. Earlier
     /// rules select all of them, and also the validator of a dropped member's last owner.
     fn select_removed(&self, context: &ExecutionContext, accounts: &[AccountId]) -> Vec<AccountId> {
         let names_one_validator = context.has_feature(Feature::OneRemovalPerAccount);
@@ -175,7 +175,7 @@ impl Staking {
                 })
                 .map(|set| self.get_owners().get_owner(set, *account))
                 .chain([*account])
-                .filter(|owner| self.state.pending_set.contains_key(owner))
+                .filter(|owner| self.is_registered(owner))
                 .take(max_count)
         });
         BTreeSet::from_iter(selected).into_iter().collect()

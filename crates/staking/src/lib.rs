@@ -5,7 +5,8 @@
 //! calls [`Staking::begin_block`] and [`Staking::execute_action`]. In a snapshot, the module takes
 //! the queue and the end of the value.
 //!
-//! Invariant: the application's balances, the pending stakes and the unreleased queue keep their sum.
+//! Invariant: the application's balances, the pending and the suspended stakes and the unreleased queue
+//! keep their sum.
 
 mod actions;
 mod displacement;
@@ -20,6 +21,7 @@ mod profiles;
 mod queries;
 mod releases;
 mod state;
+mod suspension;
 
 pub use funds::StakeFunds;
 use handoff_types::Rejection;

@@ -39,11 +39,15 @@ impl Staking {
     /// a joiner like any other.
     pub(crate) fn clear_former_inactivity(&mut self, state: &EpochState) {
         let current_set = EpochSet::get_current(state);
-        let former_owners: Vec<_> = (self.state.governance.unreachable_counts.keys().copied())
+        let former_owners: Vec<_> = (self.state.governance.unreachable_counts.keys())
+            .chain(self.get_suspensions().inactive_epochs.keys())
+            .copied()
             .filter(|owner| self.get_owners().find_member(current_set, owner).is_none())
             .collect();
         for owner in former_owners {
-            self.make_state_mut().governance.unreachable_counts.remove(&owner);
+            let state = self.make_state_mut();
+            state.governance.unreachable_counts.remove(&owner);
+            state.extension.suspensions.inactive_epochs.remove(&owner);
         }
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use handoff_chain::{
-    ApplicationLayout, Chunk, ExecutionContext, ProvenSet, Snapshot, ValidatorPolicy,
+    ApplicationLayout, Chunk, ExecutionContext, ProvenSet, Reachability, Snapshot, ValidatorPolicy,
 };
 use handoff_types::{AccountId, Epoch, EpochState, Feature, Genesis, GenesisError, Parameters};
 
@@ -152,5 +152,17 @@ impl ValidatorPolicy for Staking {
 
     fn record_placement(&mut self, state: &EpochState) {
         self.count_unreachable_members(state);
+    }
+
+    fn record_reachability(&mut self, state: &EpochState, results: &[Reachability]) {
+        self.count_inactive_epochs(state, results);
+    }
+
+    fn suspend_validators(&mut self, context: &ExecutionContext) -> Vec<AccountId> {
+        self.suspend_members(context)
+    }
+
+    fn get_suspended_set(&self) -> Option<&ProvenSet> {
+        Some(&self.get_suspensions().members)
     }
 }

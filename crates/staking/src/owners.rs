@@ -177,9 +177,8 @@ impl Staking {
         new_owner: &AccountId,
     ) -> Result<(), Rejection> {
         let state = &self.state;
-        require(state.pending_set.contains_key(old_owner), Rejection::NotValidator)?;
-        let is_in_use = state.pending_set.contains_key(new_owner)
-            || self.is_in_epoch_set(context.epoch_state, new_owner);
+        require(self.is_registered(old_owner), Rejection::NotValidator)?;
+        let is_in_use = self.has_validator(context.epoch_state, new_owner);
         require(!is_in_use, Rejection::OwnerInUse)?;
         let lock_end_ms = state.owner_lock_ends_ms.get(old_owner);
         let is_unlocked = lock_end_ms.is_none_or(|end_ms| context.timestamp_ms >= *end_ms);
@@ -191,7 +190,7 @@ impl Staking {
     pub(crate) fn prune_owner_locks(&mut self, context: &ExecutionContext) {
         let mut lock_ends_ms = self.state.owner_lock_ends_ms.clone();
         lock_ends_ms.retain(|owner, _| {
-            self.state.pending_set.contains_key(owner)
+            self.is_registered(owner)
                 || (context.has_feature(Feature::MembershipScopedRecords)
                     && self.is_in_epoch_set(context.epoch_state, owner))
         });
@@ -206,6 +205,7 @@ impl Staking {
     ) -> Outcome {
         let state = self.make_state_mut();
         state.pending_set.move_member(old_owner, new_owner);
+        state.extension.suspensions.change_owner(old_owner, new_owner);
         state.owner_lock_ends_ms.remove(old_owner);
         let lock_end_ms = context.timestamp_ms.saturating_add(VOTE_LIFETIME_MS);
         state.owner_lock_ends_ms.insert(new_owner, lock_end_ms);

@@ -23,9 +23,10 @@ pub struct Profile {
 pub type Profiles = BTreeMap<AccountId, Profile>;
 
 impl Staking {
-    /// Whether `owner` has a validator in the previous, the current, the frozen or the pending set.
+    /// Whether `owner` has a validator in the previous, the current, the frozen, the pending or the
+    /// suspended set.
     pub(crate) fn has_validator(&self, state: &EpochState, owner: &AccountId) -> bool {
-        self.state.pending_set.contains_key(owner) || self.is_in_epoch_set(state, owner)
+        self.is_registered(owner) || self.is_in_epoch_set(state, owner)
     }
 
     /// Returns `None` if the validator of `owner` has neither an operator nor metadata.

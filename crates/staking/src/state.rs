@@ -12,6 +12,7 @@ use crate::drops::SessionRestart;
 use crate::governance::Governance;
 use crate::owners::Owners;
 use crate::profiles::Profiles;
+use crate::suspension::Suspensions;
 
 /// An application stores this as the last field of its value, because the decoder reads to the end
 /// of the input. The fields are public for the ledger, whose encoding is older than this crate.
@@ -39,6 +40,7 @@ pub struct StakingState {
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StateExtension {
     pub profiles: Profiles,
+    pub suspensions: Suspensions,
 }
 
 impl BorshSerialize for StakingState {

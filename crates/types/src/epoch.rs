@@ -8,9 +8,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::{DkgSession, GroupKey, Hash, Transcript};
 
+use crate::limited::read_list;
+use crate::limits::MAX_SUSPENSIONS_PER_EPOCH;
 use crate::{
-    ChainHead, ChainId, Domain, Epoch, EpochKey, GenerationPreimage, HandoffStatement, Header,
-    Height, LeaderPreference, Lineage, MultiSignature, Position, ProtocolVersion, Round,
+    AccountId, ChainHead, ChainId, Domain, Epoch, EpochKey, GenerationPreimage, HandoffStatement,
+    Header, Height, LeaderPreference, Lineage, MultiSignature, Position, ProtocolVersion, Round,
     SignedHandoff, ValidatorIndex, ValidatorSet, VersionSupport, planted_bug,
 };
 
@@ -111,7 +113,7 @@ impl Phase {
 }
 
 /// What the ledger keeps of every started epoch. The set and the transcript are stored by hash.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EpochSummary {
     pub epoch: Epoch,
     pub validator_set_hash: Hash,
@@ -129,6 +131,59 @@ pub struct EpochSummary {
     pub freeze_timestamp_ms: Option<u64>,
     /// When the next epoch's transcript was committed.
     pub transcript_timestamp_ms: Option<u64>,
+    /// The members that this epoch's freeze has suspended, in increasing order.
+    pub suspended_accounts: Vec<AccountId>,
+}
+
+/// Precedes `suspended_accounts` unless that is empty. No encoding of `freeze_position` begins with it.
+const SUSPENSION_MARKER: u8 = 2;
+
+impl BorshSerialize for EpochSummary {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { epoch, validator_set_hash, group_key, transcript_hash, anchor_hash, .. } = self;
+        (epoch, validator_set_hash, group_key, transcript_hash, anchor_hash).serialize(writer)?;
+        (&self.handoff, self.start_position, self.start_timestamp_ms).serialize(writer)?;
+        if !self.suspended_accounts.is_empty() {
+            (SUSPENSION_MARKER, &self.suspended_accounts).serialize(writer)?;
+        }
+        (self.freeze_position, self.freeze_timestamp_ms, self.transcript_timestamp_ms)
+            .serialize(writer)
+    }
+}
+
+impl BorshDeserialize for EpochSummary {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (epoch, validator_set_hash, group_key, transcript_hash, anchor_hash) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (handoff, start_position, start_timestamp_ms) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (mut suspended_accounts, mut next_byte) = (Vec::new(), u8::deserialize_reader(reader)?);
+        if next_byte == SUSPENSION_MARKER {
+            suspended_accounts = read_list::<_, MAX_SUSPENSIONS_PER_EPOCH>(reader)?;
+            if suspended_accounts.is_empty() {
+                return Err(io::Error::other(
+                    "an empty list of suspended accounts must be omitted",
+                ));
+            }
+            next_byte = u8::deserialize_reader(reader)?;
+        }
+        let (freeze_position, freeze_timestamp_ms, transcript_timestamp_ms) =
+            BorshDeserialize::deserialize_reader(&mut [next_byte].as_slice().chain(reader))?;
+        Ok(Self {
+            epoch,
+            validator_set_hash,
+            group_key,
+            transcript_hash,
+            anchor_hash,
+            handoff,
+            start_position,
+            start_timestamp_ms,
+            freeze_position,
+            freeze_timestamp_ms,
+            transcript_timestamp_ms,
+            suspended_accounts,
+        })
+    }
 }
 
 impl EpochSummary {

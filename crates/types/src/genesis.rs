@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::{RawValue, Value};
 
 use crate::limits::MAX_VALIDATORS;
-use crate::proposal::{read_with_account_fee, write_with_account_fee};
+use crate::proposal::AddedParameters;
 use crate::{
     AccountId, Amount, ChainId, Domain, Epoch, KeySession, ProtocolVersion, ProvenKeys, Stake,
     Validator, ValidatorSet, ValidatorSetError,
@@ -22,6 +22,8 @@ const OMITTED_LEADER_TERM_ROUNDS: u64 = 64;
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 const MAX_UNBONDING_PERIOD_MS: u64 = 3650 * DAY_MS;
 const MAX_ROUND_TIMEOUT_MS: u64 = 60_000;
+/// With one epoch, a restart during the epoch's last placement would cause a suspension.
+const MIN_INACTIVE_EPOCHS: u32 = 2;
 /// How many hexadecimal digits of a hash [`GenesisSpec::append_name_suffix`] uses.
 const NAME_SUFFIX_DIGIT_COUNT: usize = 32;
 
@@ -62,29 +64,34 @@ pub struct Parameters {
     /// which is omitted, the ledger derives it from the supply once the free accounts are used.
     #[serde(skip_serializing_if = "is_zero")]
     pub account_fee: Amount,
+    /// A validator that is unreachable in this many epochs is suspended. It is at least 2, or 0, which
+    /// is omitted and suspends nobody. It has no effect before protocol version 6.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub max_inactive_epochs: u32,
 }
 
-fn is_zero(amount: &Amount) -> bool {
-    amount.0 == 0
+fn is_zero<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
-/// The values of the last four parameters that release 0.3.0 implies.
-const DEFAULT_EXTENSION: (Amount, bool, bool, Amount) = (Amount(0), false, true, Amount(0));
+/// The values of the last five parameters that release 0.3.0 implies.
+const DEFAULT_EXTENSION: (Amount, bool, bool, AddedParameters) =
+    (Amount(0), false, true, AddedParameters { account_fee: None, max_inactive_epochs: None });
 /// Precedes other values of them. It is not a valid `epoch_duration_ms`, which otherwise comes first.
 const EXTENSION_MARKER: u64 = 0;
 
 /// Parameters that release 0.3.0 can express keep its bytes, and so their genesis hash.
 impl BorshSerialize for Parameters {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { transaction_fee, requires_join_approval, has_stake_limits, account_fee, .. } =
-            *self;
-        if (transaction_fee, requires_join_approval, has_stake_limits, account_fee)
-            != DEFAULT_EXTENSION
-        {
+        let Self { transaction_fee, requires_join_approval, has_stake_limits, .. } = *self;
+        let added = AddedParameters {
+            account_fee: Some(self.account_fee).filter(|fee| !is_zero(fee)),
+            max_inactive_epochs: Some(self.max_inactive_epochs).filter(|count| !is_zero(count)),
+        };
+        if (transaction_fee, requires_join_approval, has_stake_limits, added) != DEFAULT_EXTENSION {
             let fields = (EXTENSION_MARKER, transaction_fee, requires_join_approval);
             BorshSerialize::serialize(&fields, writer)?;
-            let account_fee = Some(account_fee).filter(|fee| !is_zero(fee));
-            write_with_account_fee(has_stake_limits, account_fee, writer)?;
+            added.write_before(has_stake_limits, writer)?;
         }
         let fields = (
             (self.epoch_duration_ms, self.unbonding_period_ms, self.trusting_period_ms),
@@ -103,19 +110,17 @@ impl BorshDeserialize for Parameters {
         if epoch_duration_ms == EXTENSION_MARKER {
             let (transaction_fee, requires_join_approval) =
                 BorshDeserialize::deserialize_reader(reader)?;
-            let (has_stake_limits, account_fee) = read_with_account_fee(reader)?;
-            extension = (
-                transaction_fee,
-                requires_join_approval,
-                has_stake_limits,
-                account_fee.unwrap_or_default(),
-            );
+            let (added, has_stake_limits) = AddedParameters::read_before(reader)?;
+            extension = (transaction_fee, requires_join_approval, has_stake_limits, added);
             epoch_duration_ms = u64::deserialize_reader(reader)?;
-            if extension == DEFAULT_EXTENSION || account_fee == Some(Amount(0)) {
+            if extension == DEFAULT_EXTENSION
+                || added.account_fee == Some(Amount(0))
+                || added.max_inactive_epochs == Some(0)
+            {
                 return Err(io::Error::other("the default parameter extension must be omitted"));
             }
         }
-        let (transaction_fee, requires_join_approval, has_stake_limits, account_fee) = extension;
+        let (transaction_fee, requires_join_approval, has_stake_limits, added) = extension;
         Ok(Self {
             epoch_duration_ms,
             unbonding_period_ms: u64::deserialize_reader(reader)?,
@@ -131,7 +136,8 @@ impl BorshDeserialize for Parameters {
             transaction_fee,
             requires_join_approval,
             has_stake_limits,
-            account_fee,
+            account_fee: added.account_fee.unwrap_or_default(),
+            max_inactive_epochs: added.max_inactive_epochs.unwrap_or_default(),
         })
     }
 }
@@ -154,6 +160,7 @@ impl Default for Parameters {
             requires_join_approval: false,
             has_stake_limits: true,
             account_fee: Amount(0),
+            max_inactive_epochs: 0,
         }
     }
 }
@@ -214,7 +221,16 @@ impl Parameters {
         }
     }
 
+    /// Returns the `max_inactive_epochs` of a new chain: the number of epochs in a day.
+    pub fn compute_default_inactive_epochs(&self) -> u32 {
+        (DAY_MS.div_ceil(self.epoch_duration_ms.max(1)) as u32).max(MIN_INACTIVE_EPOCHS)
+    }
+
     pub fn validate(&self) -> Result<(), GenesisError> {
+        if let count @ 1.. = self.max_inactive_epochs {
+            let (min, max) = (MIN_INACTIVE_EPOCHS.into(), u32::MAX.into());
+            check_range("max_inactive_epochs, unless it is 0,", count.into(), min, max)?;
+        }
         check_range("unbonding_period_ms", self.unbonding_period_ms, 2, MAX_UNBONDING_PERIOD_MS)?;
         check_range(
             "trusting_period_ms",

@@ -19,6 +19,8 @@ pub const MAX_KEY_PROOFS_PER_BLOCK: usize = 4;
 pub const MAX_ANNOUNCEMENTS_PER_BLOCK: usize = 64;
 /// Most accounts in one proposal.
 pub const MAX_PROPOSAL_ACCOUNTS: usize = 32;
+/// Most validators that one freeze suspends. It bounds the size of an epoch's summary.
+pub const MAX_SUSPENSIONS_PER_EPOCH: usize = 128;
 /// Most barriers in a block.
 pub const MAX_BARRIERS_PER_BLOCK: usize = 4096;
 /// Longest `data` of an application transaction.

@@ -66,7 +66,10 @@ impl Action {
     /// key change a stake, an owner or an operator.
     pub fn is_allowed_for_operator(&self) -> bool {
         match self {
-            Self::RotateKeys { .. } | Self::SetAddress { .. } | Self::SetMetadata { .. } => true,
+            Self::RotateKeys { .. }
+            | Self::SetAddress { .. }
+            | Self::SetMetadata { .. }
+            | Self::Resume {} => true,
             Self::Vote { proposal } | Self::RetractVote { proposal } => proposal.is_emergency(),
             _ => false,
         }

@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::limited::read_list;
 use crate::limits::MAX_PROPOSAL_ACCOUNTS;
-use crate::{AccountId, Amount, Epoch, GenesisError, Parameters, Stake, TransactionError};
+use crate::{
+    AccountId, Amount, Epoch, Feature, GenesisError, Parameters, ProtocolVersion, Stake,
+    TransactionError,
+};
 
 /// A proposal is identified by its content, and its first vote opens it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -40,6 +43,16 @@ impl Proposal {
     /// so it owns no validator.
     pub const ALL_MEMBERS: AccountId = crate::PublicKey([0; 32]);
 
+    /// Returns the first protocol version whose blocks may contain a vote for this proposal.
+    pub(crate) fn get_first_version(&self) -> ProtocolVersion {
+        match self {
+            Self::SetParameters { changes } if changes.max_inactive_epochs.is_some() => {
+                Feature::Suspension.get_first_version()
+            }
+            _ => ProtocolVersion::V1,
+        }
+    }
+
     /// The accounts must be sorted, so that votes for the same accounts are for one proposal.
     pub(crate) fn check_form(&self) -> Result<(), TransactionError> {
         match self {
@@ -54,35 +67,46 @@ impl Proposal {
     }
 }
 
-/// Precedes an `account_fee`. No encoding of `has_stake_limits`, or of its change, begins with it.
+/// Each precedes its parameter. No encoding of `has_stake_limits`, or of its change, begins with one.
 const ACCOUNT_FEE_MARKER: u8 = 2;
+const MAX_INACTIVE_EPOCHS_MARKER: u8 = 3;
 
-/// Writes `account_fee`, if there is one, before `has_stake_limits`, the last field of release 0.5.0.
-/// Values without it thus keep their bytes.
-pub(crate) fn write_with_account_fee(
-    has_stake_limits: impl BorshSerialize,
-    account_fee: Option<Amount>,
-    writer: &mut impl Write,
-) -> io::Result<()> {
-    match account_fee {
-        Some(fee) => {
-            BorshSerialize::serialize(&(ACCOUNT_FEE_MARKER, fee, has_stake_limits), writer)
-        }
-        None => has_stake_limits.serialize(writer),
-    }
+/// The parameters that release 0.5.0 lacks. Those that are present precede `has_stake_limits`, that
+/// release's last field, so values without them keep their bytes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct AddedParameters {
+    pub account_fee: Option<Amount>,
+    pub max_inactive_epochs: Option<u32>,
 }
 
-pub(crate) fn read_with_account_fee<T: BorshDeserialize>(
-    reader: &mut impl Read,
-) -> io::Result<(T, Option<Amount>)> {
-    match u8::deserialize_reader(reader)? {
-        ACCOUNT_FEE_MARKER => {
-            let (account_fee, has_stake_limits) = BorshDeserialize::deserialize_reader(reader)?;
-            Ok((has_stake_limits, Some(account_fee)))
+impl AddedParameters {
+    pub fn write_before(
+        self,
+        has_stake_limits: impl BorshSerialize,
+        writer: &mut impl Write,
+    ) -> io::Result<()> {
+        if let Some(fee) = self.account_fee {
+            BorshSerialize::serialize(&(ACCOUNT_FEE_MARKER, fee), writer)?;
         }
-        first_byte => {
-            Ok((T::deserialize_reader(&mut [first_byte].as_slice().chain(reader))?, None))
+        if let Some(count) = self.max_inactive_epochs {
+            BorshSerialize::serialize(&(MAX_INACTIVE_EPOCHS_MARKER, count), writer)?;
         }
+        has_stake_limits.serialize(writer)
+    }
+
+    /// Returns the parameters, and the `has_stake_limits` that follows them.
+    pub fn read_before<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<(Self, T)> {
+        let mut added = Self { account_fee: None, max_inactive_epochs: None };
+        let mut next_byte = u8::deserialize_reader(reader)?;
+        if next_byte == ACCOUNT_FEE_MARKER {
+            added.account_fee = Some(Amount::deserialize_reader(reader)?);
+            next_byte = u8::deserialize_reader(reader)?;
+        }
+        if next_byte == MAX_INACTIVE_EPOCHS_MARKER {
+            added.max_inactive_epochs = Some(u32::deserialize_reader(reader)?);
+            next_byte = u8::deserialize_reader(reader)?;
+        }
+        Ok((added, T::deserialize_reader(&mut [next_byte].as_slice().chain(reader))?))
     }
 }
 
@@ -99,20 +123,26 @@ macro_rules! define_parameter_changes {
             pub has_stake_limits: Option<bool>,
             #[serde(default, skip_serializing_if = "Option::is_none")]
             pub account_fee: Option<Amount>,
+            /// A vote with it needs protocol version 6.
+            #[serde(default, skip_serializing_if = "Option::is_none")]
+            pub max_inactive_epochs: Option<u32>,
         }
 
         impl BorshSerialize for ParameterChanges {
             fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
                 $(BorshSerialize::serialize(&self.$name, writer)?;)*
-                write_with_account_fee(self.has_stake_limits, self.account_fee, writer)
+                let Self { account_fee, max_inactive_epochs, .. } = *self;
+                AddedParameters { account_fee, max_inactive_epochs }
+                    .write_before(self.has_stake_limits, writer)
             }
         }
 
         impl BorshDeserialize for ParameterChanges {
             fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
                 $(let $name = BorshDeserialize::deserialize_reader(reader)?;)*
-                let (has_stake_limits, account_fee) = read_with_account_fee(reader)?;
-                Ok(Self { $($name,)* has_stake_limits, account_fee })
+                let (AddedParameters { account_fee, max_inactive_epochs }, has_stake_limits) =
+                    AddedParameters::read_before(reader)?;
+                Ok(Self { $($name,)* has_stake_limits, account_fee, max_inactive_epochs })
             }
         }
 
@@ -123,6 +153,8 @@ macro_rules! define_parameter_changes {
                     $($name: self.$name.unwrap_or(parameters.$name),)*
                     has_stake_limits: self.has_stake_limits.unwrap_or(parameters.has_stake_limits),
                     account_fee: self.account_fee.unwrap_or(parameters.account_fee),
+                    max_inactive_epochs: (self.max_inactive_epochs)
+                        .unwrap_or(parameters.max_inactive_epochs),
                     ..*parameters
                 }
             }

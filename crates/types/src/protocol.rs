@@ -110,6 +110,8 @@ define_features! {
         ApplicationTransactions,
         /// A validator can have an operator key and metadata, and its emergency votes have their own limit.
         ValidatorProfiles,
+        /// A freeze suspends the validators that were unreachable in `max_inactive_epochs` epochs.
+        Suspension,
     }
 }
 

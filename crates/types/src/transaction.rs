@@ -119,12 +119,14 @@ pub enum Action {
     /// Executes `action` for the validator of the owner `account`, whose operator is the sender.
     Operate {
         account: AccountId,
-        /// A rotation, an address, metadata, or a vote or its retraction for `drop`, `remove` or
-        /// `freeze_now`.
+        /// A rotation, an address, metadata, a resumption, or a vote or its retraction for `drop`,
+        /// `remove` or `freeze_now`.
         #[borsh(deserialize_with = "read_operator_action")]
         #[cfg_attr(feature = "schema", schema(no_recursion))]
         action: Box<Action>,
     },
+    /// Returns the sender's suspended validator to the pending set.
+    Resume {},
 }
 
 impl Action {
@@ -134,6 +136,10 @@ impl Action {
             Self::Application { .. } => Feature::ApplicationTransactions.get_first_version(),
             Self::SetOperator { .. } | Self::SetMetadata { .. } | Self::Operate { .. } => {
                 Feature::ValidatorProfiles.get_first_version()
+            }
+            Self::Resume {} => Feature::Suspension.get_first_version(),
+            Self::Vote { proposal } | Self::RetractVote { proposal } => {
+                proposal.get_first_version()
             }
             _ => ProtocolVersion::V1,
         }
@@ -164,6 +170,7 @@ impl Action {
             }
             Self::SetOperator { .. } => Some(FreeAction::SetOperator),
             Self::SetMetadata { .. } => Some(FreeAction::SetMetadata),
+            Self::Resume {} => Some(FreeAction::Resume),
             Self::Operate { account, .. } => Some(FreeAction::Operate { account: *account }),
             _ => None,
         }
@@ -219,6 +226,7 @@ pub enum FreeAction {
     Operate {
         account: AccountId,
     },
+    Resume,
 }
 
 /// The signed part of a transaction.
@@ -312,7 +320,7 @@ pub enum TransactionError {
     MetadataCharacter { field: &'static str, code_point: u32 },
     #[error(
         "this action needs the owner key: an operator key can only rotate keys, set the address or \
-         the metadata, and vote for drop, remove or freeze_now"
+         the metadata, resume, and vote for drop, remove or freeze_now"
     )]
     OwnerOnlyAction,
 }
@@ -474,7 +482,9 @@ impl VerifiedTransaction {
 pub enum Rejection {
     #[error("the sender's balance is too low")]
     InsufficientBalance,
-    #[error("the sender is already a validator")]
+    #[error(
+        "the sender is already a validator; a suspended one returns with `handoff validator resume`"
+    )]
     AlreadyValidator,
     #[error("the sender is not a validator")]
     NotValidator,
@@ -539,6 +549,10 @@ pub enum Rejection {
          `handoff validator set-operator`"
     )]
     NotOperator,
+    #[error(
+        "the sender has no suspended validator; `handoff governance show` lists the suspended_validators"
+    )]
+    NotSuspended,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -148,6 +148,7 @@ impl Fixture {
             start_position: Position(log_size),
             start_timestamp_ms: epoch.0 * 2 * EPOCH_DURATION_MS,
             freeze_position: Some(Position(log_size + ENTRIES_PER_EPOCH / 2)),
+            suspended_validators: Vec::new(),
             anchor_hash,
             transcript,
         });

@@ -12,6 +12,7 @@ mod freshness;
 mod governance;
 mod log;
 mod staking;
+mod suspension;
 #[cfg(test)]
 mod tests;
 

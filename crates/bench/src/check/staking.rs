@@ -11,6 +11,7 @@ use handoff_types::{
 use super::epochs::find_epoch;
 use super::governance::GovernanceModel;
 use super::log::Fees;
+use super::suspension::{PendingSet, find_suspension_error};
 use super::{Findings, Promise, require};
 use crate::history::{EpochRecord, History};
 
@@ -25,6 +26,8 @@ pub(super) struct StakingChecker<'a> {
     handoffs: &'a [SignedHandoff],
     /// The genesis set after every accepted change so far.
     members: Members,
+    /// The validators that a freeze has taken out of `members`. No run suspends more than 1,024.
+    suspended_members: Members,
     /// From a freeze to the next epoch's start: the frozen set without its dropped members.
     frozen_members: Option<Members>,
     /// The stake that each joiner has displaced since the latest freeze.
@@ -49,6 +52,7 @@ impl<'a> StakingChecker<'a> {
             epochs: &history.epochs,
             handoffs: &history.handoffs,
             members: members.collect(),
+            suspended_members: Members::new(),
             frozen_members: None,
             displaced_stakes: BTreeMap::new(),
             changed_accounts: BTreeSet::new(),
@@ -63,6 +67,9 @@ impl<'a> StakingChecker<'a> {
         while let [outgoing, later @ ..] = self.unchecked_epochs
             && outgoing.freeze_position.is_some_and(|position| position.0 <= log_size)
         {
+            if self.frozen_members.is_none() {
+                self.suspend_members(outgoing, findings);
+            }
             let expected = self.frozen_members.get_or_insert_with(|| {
                 self.displaced_stakes.clear();
                 self.changed_accounts.clear();
@@ -88,6 +95,36 @@ impl<'a> StakingChecker<'a> {
         }
     }
 
+    fn suspend_members(&mut self, record: &EpochRecord, findings: &mut Findings) {
+        let epoch = record.answer.epoch;
+        let pending_set = PendingSet {
+            members: &self.members,
+            changed_accounts: &self.changed_accounts,
+            departing_count: self.departing_accounts.len(),
+        };
+        let parameters = self.governance.get_parameters(epoch.next());
+        if let Some(error) = find_suspension_error(record, parameters, pending_set) {
+            let message =
+                format_args!("the freeze of epoch {epoch} suspends validators, but {error}");
+            findings.add_violation(Promise::P4, message);
+        }
+        let accounts = record.suspended_validators.iter();
+        self.suspended_members
+            .extend(accounts.filter_map(|account| self.members.remove_entry(account)));
+    }
+
+    fn is_registered(&self, owner: &AccountId) -> bool {
+        self.members.contains_key(owner) || self.suspended_members.contains_key(owner)
+    }
+
+    /// Returns the suspended set if it has the validator of `owner`, and otherwise the pending set.
+    fn select_set(&mut self, owner: &AccountId) -> &mut Members {
+        match self.suspended_members.contains_key(owner) {
+            true => &mut self.suspended_members,
+            false => &mut self.members,
+        }
+    }
+
     /// Returns the fees of `entry`. Call it after [`Self::check_entry`].
     pub fn get_fees(&self, entry: &LogEntry) -> Fees {
         let body = &entry.transaction.body;
@@ -98,7 +135,8 @@ impl<'a> StakingChecker<'a> {
             Action::Withdraw { .. } => {
                 !matches!(entry.outcome, Outcome::Rejected(_)) || self.can_withdraw(entry)
             }
-            Action::RotateKeys { .. } => self.members.contains_key(&body.sender),
+            Action::RotateKeys { .. } => self.is_registered(&body.sender),
+            Action::Resume {} => entry.outcome != Outcome::Rejected(Rejection::NotSuspended),
             Action::AcceptOwnership { .. } => {
                 entry.outcome != Outcome::Rejected(Rejection::NoOwnershipOffer)
             }
@@ -124,10 +162,10 @@ impl<'a> StakingChecker<'a> {
         accounts.find(|account| self.governance.get_owner(epoch.next(), *account) == *owner)
     }
 
-    /// Whether `owner` has a validator in the pending set, or in the set of `epoch` or one next to it.
+    /// Whether `owner` has a validator that is registered, or in the set of `epoch` or one next to it.
     fn has_validator(&self, epoch: Epoch, owner: &AccountId) -> bool {
         let epochs = [Epoch(epoch.0.saturating_sub(1)), epoch];
-        self.members.contains_key(owner)
+        self.is_registered(owner)
             || epochs.iter().any(|epoch| self.find_current(*epoch, owner).is_some())
             || self.find_frozen_account(epoch, owner).is_some()
     }
@@ -203,7 +241,9 @@ impl<'a> StakingChecker<'a> {
         }
         let is_late = timestamp_ms >= due_ms.saturating_add(duration_ms.min(LATE_HANDOFF_AGE_MS));
         let expected = self.apply_action(entry, record, effective_epoch, is_late);
-        self.governance.ownership_offers.retain(|owner, _| self.members.contains_key(owner));
+        self.governance.ownership_offers.retain(|owner, _| {
+            self.members.contains_key(owner) || self.suspended_members.contains_key(owner)
+        });
         self.displaced_stakes.retain(|owner, _| self.members.contains_key(owner));
         self.departing_accounts.retain(|owner| self.members.contains_key(owner));
         if matches!(outcome, Outcome::StakeChanged { .. } | Outcome::Displaced { .. }) {
@@ -228,8 +268,21 @@ impl<'a> StakingChecker<'a> {
         let (sender, action) = (&entry.transaction.body.sender, &entry.transaction.body.action);
         let parameters = self.governance.get_parameters(effective_epoch);
         let Parameters { min_stake, min_validators, max_validators, .. } = *parameters;
-        let is_member = self.members.contains_key(sender);
+        let is_member = self.is_registered(sender);
         let member_count = self.members.len() - self.departing_accounts.len();
+        if let Action::Resume {} = action {
+            let Some(Validator { stake, .. }) = self.suspended_members.get(sender) else {
+                return rejection == Rejection::NotSuspended;
+            };
+            return match rejection {
+                Rejection::StakeTooLow => *stake < min_stake,
+                Rejection::TooManyValidators => member_count >= max_validators.into(),
+                Rejection::StakeBelowMeanShare | Rejection::TooMuchUnprovenStake => {
+                    parameters.has_stake_limits
+                }
+                _ => false,
+            };
+        }
         match (rejection, action) {
             (Rejection::AlreadyValidator, Action::Join { .. }) => is_member,
             (Rejection::NotValidator, Action::Join { .. }) => false,
@@ -310,19 +363,30 @@ impl<'a> StakingChecker<'a> {
         let account = entry.transaction.body.sender;
         match entry.transaction.body.action.clone() {
             _ if self.is_displacement_pending(entry) => return None,
+            Action::Join { .. } if self.is_registered(&account) => return None,
             Action::Join { stake, keys, address } => {
                 let member = Validator { account, stake, keys: keys.keys, address };
                 return self.apply_join(entry, member, effective_epoch);
             }
-            Action::Leave {} => drop(self.members.remove(&account)?),
-            Action::SetStake { stake } => self.members.get_mut(&account)?.stake = stake,
-            Action::RotateKeys { keys } => self.members.get_mut(&account)?.keys = keys.keys,
-            Action::SetAddress { address } => self.members.get_mut(&account)?.address = address,
+            Action::Resume {} => {
+                let member = self.suspended_members.get(&account)?.clone();
+                return self.apply_join(entry, member, effective_epoch);
+            }
+            Action::Leave {} => drop(self.select_set(&account).remove(&account)?),
+            Action::SetStake { stake } => {
+                self.select_set(&account).get_mut(&account)?.stake = stake
+            }
+            Action::RotateKeys { keys } => {
+                self.select_set(&account).get_mut(&account)?.keys = keys.keys
+            }
+            Action::SetAddress { address } => {
+                self.select_set(&account).get_mut(&account)?.address = address
+            }
             Action::SetOwner { .. } if self.governance.is_owner_locked(&account, entry) => {
                 return None;
             }
             Action::SetOwner { owner } => {
-                self.members.get(&account)?;
+                self.select_set(&account).get(&account)?;
                 self.governance.ownership_offers.insert(account, owner);
                 self.governance
                     .ownership_offers
@@ -336,8 +400,10 @@ impl<'a> StakingChecker<'a> {
                 if self.departing_accounts.remove(&old_owner) {
                     self.departing_accounts.insert(account);
                 }
-                let member = Validator { account, ..self.members.remove(&old_owner)? };
-                self.members.insert(account, member).is_none().then_some(())?;
+                (!self.is_registered(&account)).then_some(())?;
+                let members = self.select_set(&old_owner);
+                let member = Validator { account, ..members.remove(&old_owner)? };
+                members.insert(account, member);
             }
             Action::Withdraw { epoch } => {
                 let account = self.find_frozen_account(entry.epoch, &account)?;
@@ -385,8 +451,9 @@ impl<'a> StakingChecker<'a> {
         }
         let approved_stake = self.governance.admissions.remove(&member.account);
         let parameters = self.governance.get_parameters(effective_epoch);
-        let is_approved =
-            approved_stake >= Some(member.stake) || !parameters.requires_join_approval;
+        let is_approved = self.suspended_members.remove(&member.account).is_some()
+            || approved_stake >= Some(member.stake)
+            || !parameters.requires_join_approval;
         let mut outcome = Outcome::StakeChanged { effective_epoch };
         if self.members.len() - self.departing_accounts.len() >= parameters.max_validators.into() {
             let has_entered = |other: &&Validator| match self.frozen_members {
@@ -446,7 +513,7 @@ impl<'a> StakingChecker<'a> {
                     ];
                     for (epoch, is_member) in epochs {
                         let owner = self.governance.get_owner(epoch, account);
-                        if is_member && self.members.remove(&owner).is_some() {
+                        if is_member && self.select_set(&owner).remove(&owner).is_some() {
                             break;
                         }
                     }

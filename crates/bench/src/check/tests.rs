@@ -33,6 +33,14 @@ fn valid_history_has_no_violation() {
 }
 
 #[test]
+fn suspension_without_the_parameter_violates_p4() {
+    assert_violation(P4, "suspends validators, but max_inactive_epochs is 0", |fixture| {
+        let record = &mut fixture.history.epochs[1];
+        record.suspended_validators.push(record.validators[0].account);
+    });
+}
+
+#[test]
 fn second_key_or_set_for_an_epoch_violates_p1() {
     assert_violation(P1, "node 0 reported", |f| {
         f.history.epoch_reads[1].answer.as_mut().unwrap().group_key.0[9] ^= 1;

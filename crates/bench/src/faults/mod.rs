@@ -88,6 +88,10 @@ impl FaultReport {
         }
     }
 
+    pub fn has_target(&self, account: &AccountId) -> bool {
+        self.targets.iter().any(|local| local.node.account == *account)
+    }
+
     pub fn find_error(&self) -> Option<String> {
         let cause = match self {
             Self { start_time_ms: None, .. } => "it never started",

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use handoff_epoch::Reachability;
 use handoff_types::{
     AccountId, Epoch, EpochState, Genesis, GenesisError, Parameters, ProvenKeys, Rejection, Stake,
     Validator, ValidatorSet,
@@ -72,6 +73,25 @@ pub trait ValidatorPolicy: Any {
 
     /// Runs after a block whose placement has updated the scores in `state`.
     fn record_placement(&mut self, _state: &EpochState) {}
+
+    /// Runs after [`Self::record_placement`] from protocol version 6 on, with that placement's result
+    /// for each member of the current set.
+    fn record_reachability(&mut self, _state: &EpochState, _results: &[Reachability]) {}
+
+    /// Runs directly before a freeze copies the pending set, from protocol version 6 on. It may take
+    /// up to [`MAX_SUSPENSIONS_PER_EPOCH`] members out of that set, and returns them in increasing
+    /// order for the epoch's summary.
+    ///
+    /// [`MAX_SUSPENSIONS_PER_EPOCH`]: handoff_types::limits::MAX_SUSPENSIONS_PER_EPOCH
+    fn suspend_validators(&mut self, _context: &ExecutionContext) -> Vec<AccountId> {
+        Vec::new()
+    }
+
+    /// Returns the validators that can return to the pending set with their keys. Their nodes keep
+    /// those keys, and do not retire.
+    fn get_suspended_set(&self) -> Option<&ProvenSet> {
+        None
+    }
 }
 
 /// A validator whose keys have passed their proofs of possession. No method replaces the keys.

@@ -72,6 +72,29 @@ async fn a_new_ledger_requires_an_explicit_fee() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_new_chain_suspends_after_a_day_unless_its_file_states_another_value() -> Result<()> {
+    let (directory, account) = register_validator().await?;
+    let path = directory.path();
+    fs::write(path.join("opening.csv"), format!("{account},1\n"))?;
+    for (parameters, expected) in [
+        ("", Some(12)),
+        ("epoch_duration_ms = 600000", Some(144)),
+        ("epoch_duration_ms = 172800000", Some(2)),
+        ("max_inactive_epochs = 5", Some(5)),
+        ("max_inactive_epochs = 0", None),
+    ] {
+        fs::write(path.join("fee.toml"), format!("transaction_fee = '1'\n{parameters}"))?;
+        let spec = run_command(path, SPEC_COMMAND, 0).await?;
+        assert_eq!(spec["parameters"]["max_inactive_epochs"].as_u64(), expected, "{parameters}");
+        fs::rename(path.join("spec.json"), path.join("last.json"))?;
+    }
+    fs::write(path.join("fee.toml"), "transaction_fee = '1'")?;
+    let deal = "genesis deal --spec last.json --parameters fee.toml --output dealing.json";
+    assert_failure(path, deal, 7, "max_inactive_epochs is null in the specification, expected 12")
+        .await
+}
+
+#[tokio::test]
 async fn a_new_ledger_gets_an_account_fee_unless_its_transaction_fee_covers_it() -> Result<()> {
     let (directory, account) = register_validator().await?;
     let path = directory.path();

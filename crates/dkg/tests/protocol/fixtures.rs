@@ -72,6 +72,7 @@ pub fn create_view(session: &KeySession, transcript: &Arc<Transcript>) -> EpochS
         freeze_position: None,
         freeze_timestamp_ms: None,
         transcript_timestamp_ms: None,
+        suspended_accounts: Vec::new(),
     };
     EpochState {
         summary,

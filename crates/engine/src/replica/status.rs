@@ -172,12 +172,7 @@ impl Replica {
             parameters: self.chain.get_parameters().clone(),
             view: live.state.clone(),
             lineage: self.generations.lineage.clone(),
-            pending_members: self
-                .chain
-                .list_pending_validators()
-                .into_iter()
-                .map(Into::into)
-                .collect(),
+            registered_members: self.chain.iter_registered_validators().map(Into::into).collect(),
             head,
             head_state: self.chain.clone().into(),
             log_size: self.chain.get_log_size(),

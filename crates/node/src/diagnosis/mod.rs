@@ -3,6 +3,7 @@
 //! The inputs are the connections, the [`Activity`] that each peer reports, the evidence of votes
 //! and local state. The diagnosis also works on a stopped chain. Nothing in consensus depends on it.
 
+mod suspension;
 mod upgrade;
 mod warnings;
 
@@ -11,7 +12,8 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use handoff_api::{
-    AbsenceReason, DiskUsage, HandoffGate, LateHandoff, MissingValidator, UpgradeProgress,
+    AbsenceReason, DiskUsage, HandoffGate, LateHandoff, MissingValidator, Suspension,
+    UpgradeProgress,
 };
 use handoff_engine::{RecoveryState, ReplicaStatus};
 use handoff_network::{Activity, Presence};
@@ -23,6 +25,7 @@ use handoff_types::{
 use crate::handle::Node;
 use crate::profiles::get_metadata;
 use crate::resources::Usage;
+use suspension::{SuspensionLog, describe_suspension, find_own_suspension};
 use upgrade::UpgradeMonitor;
 pub(crate) use upgrade::describe_needed_upgrade;
 use warnings::{
@@ -55,6 +58,7 @@ pub(crate) struct Diagnosis {
     pub disk: Option<DiskUsage>,
     pub is_address_unreachable: bool,
     pub upgrade: Option<UpgradeProgress>,
+    pub suspension: Option<Suspension>,
 }
 
 /// Whether a peer advertises blocks that do not arrive by themselves.
@@ -251,6 +255,7 @@ pub(crate) struct DiagnosisMonitor {
     /// The monotonic time from which this node has been a current validator.
     voter_since: Option<Duration>,
     upgrades: UpgradeMonitor,
+    suspensions: SuspensionLog,
     logged_kinds: Vec<WarningKind>,
     logged_at: Duration,
     next_update_at: Duration,
@@ -287,7 +292,12 @@ impl DiagnosisMonitor {
         node.network.set_activity(own_activity);
         let is_quiet = own_activity == Activity::Committing
             && self.logged_kinds.iter().all(|kind| {
-                matches!(kind, WarningKind::ScarceResource | WarningKind::NeededUpgrade)
+                matches!(
+                    kind,
+                    WarningKind::ScarceResource
+                        | WarningKind::NeededUpgrade
+                        | WarningKind::Suspension
+                )
             })
             && node.latest.diagnosis.borrow().epoch == replica.view.get_epoch();
         if is_quiet && now.monotonic < self.next_update_at {
@@ -364,6 +374,8 @@ impl DiagnosisMonitor {
             total_stake: Amount(set.get_total_stake()),
             late_handoff: observation.find_late_handoff(),
             upgrade: self.upgrades.update_progress(node, replica),
+            suspension: find_own_suspension(&replica.head_state, &own_identities)
+                .filter(|_| !has_old_state(own_activity)),
             disk: node.latest.findings.borrow().disk_usage,
         };
         // A node that has just started is still connecting, and one that lags has an old set.
@@ -379,6 +391,9 @@ impl DiagnosisMonitor {
         warnings.extend(list_history_warnings(&node.latest.sync_status.borrow()));
         warnings.extend(list_signing_warnings(node, own_activity));
         warnings.extend(address_warning.map(|message| (WarningKind::UnreachableAddress, message)));
+        self.suspensions.log_suspensions(&replica.head_state);
+        let suspension_warning = diagnosis.suspension.map(describe_suspension);
+        warnings.extend(suspension_warning.map(|message| (WarningKind::Suspension, message)));
         let protocol = node.describe_protocol(replica, diagnosis.upgrade.clone());
         let upgrade_warning = (replica
             .version_error

@@ -34,6 +34,7 @@ pub(super) enum WarningKind {
     ScarceResource,
     NeededUpgrade,
     OutdatedProgram,
+    Suspension,
 }
 
 fn format_duration(duration_ms: u64) -> String {

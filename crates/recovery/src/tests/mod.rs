@@ -438,6 +438,17 @@ fn an_export_lists_the_stake_of_a_departing_member_as_unbonding() {
     );
 }
 
+#[test]
+fn an_export_lists_the_stake_of_a_suspended_validator_as_unbonding() {
+    let parameters = Parameters { max_inactive_epochs: 2, ..build_parameters() };
+    let mut chain = TestChain::with_current_rules(5, parameters);
+    chain.activate_next_version();
+    chain.finish_epoch_without(&[3]);
+    chain.finish_epoch_without(&[3]);
+    let (pending_set, unbonding) = partition_stake(&chain.ledger);
+    assert_eq!((pending_set.len(), unbonding), (3, vec![(derive_account(3), Amount(100))]));
+}
+
 /// With `leader_term_rounds` of 1, a chain passes this many terms within minutes of a backup.
 #[test]
 fn a_plan_accepts_a_vote_counter_that_short_terms_have_advanced() {

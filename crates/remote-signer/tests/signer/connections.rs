@@ -73,6 +73,7 @@ fn build_state(
         freeze_position: None,
         freeze_timestamp_ms: None,
         transcript_timestamp_ms: None,
+        suspended_accounts: Vec::new(),
     };
     Arc::new(EpochState {
         summary,

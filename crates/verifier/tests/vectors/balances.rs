@@ -16,11 +16,14 @@ pub struct BalanceVector {
     proof: BalanceProofInfo,
 }
 
-pub fn generate_balances() -> [BalanceVector; 3] {
-    [(0, 0), (7, 0), (7, 100)].map(|(transaction_fee, account_fee)| {
+pub fn generate_balances() -> [BalanceVector; 5] {
+    let values = [(0, 0, 0), (7, 0, 0), (7, 100, 0), (0, 0, 12), (7, 100, 12)];
+    values.map(|(transaction_fee, account_fee, max_inactive_epochs)| {
         let (transaction_fee, account_fee) = (Amount(transaction_fee), Amount(account_fee));
-        let chain =
-            TestChain::new(2, Parameters { transaction_fee, account_fee, ..build_parameters() });
+        let chain = TestChain::new(
+            2,
+            Parameters { transaction_fee, account_fee, max_inactive_epochs, ..build_parameters() },
+        );
         let account = derive_account(1);
         let (balance, path) = prove_balance(&chain.ledger, &account).expect("the account exists");
         let mut checkpoint = chain.ledger.compute_checkpoint();
@@ -41,7 +44,7 @@ pub fn generate_balances() -> [BalanceVector; 3] {
 
 #[test]
 fn the_stored_balance_proofs_verify() {
-    for BalanceVector { state, now_ms, proof } in read_vectors::<[_; 3]>("balances.json") {
+    for BalanceVector { state, now_ms, proof } in read_vectors::<[_; 5]>("balances.json") {
         let proof = proof.decode().expect("the proof is well formed");
         state.verify_balance(&proof, now_ms).expect("the proof is valid");
     }

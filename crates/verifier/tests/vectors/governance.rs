@@ -1,4 +1,5 @@
-//! `governance.json`, `account_fee.json`, `application.json` and `operator.json`: the actions, outcomes and parameters that release 0.3.0 lacks.
+//! `governance.json`, `account_fee.json`, `application.json`, `operator.json` and `suspension.json`:
+//! the actions, outcomes and parameters that release 0.3.0 lacks.
 
 use handoff_api::Entry;
 use handoff_types::{
@@ -132,6 +133,27 @@ pub fn generate_operator(genesis: Genesis) -> GovernanceVectors {
     build_vectors(genesis, own_results.into_iter().chain(operations))
 }
 
+/// Returns the content of `suspension.json`.
+pub fn generate_suspension(mut genesis: Genesis) -> GovernanceVectors {
+    let operation =
+        Action::Operate { account: derive_account(1), action: Action::Resume {}.into() };
+    let resumptions = [
+        (Action::Resume {}, Outcome::StakeChanged { effective_epoch: Epoch(1) }),
+        (operation, Outcome::Rejected(Rejection::NotSuspended)),
+    ];
+    let votes = [(None, 0), (Some(Amount(9)), u32::MAX)].map(|(account_fee, count)| {
+        let changes = ParameterChanges {
+            account_fee,
+            max_inactive_epochs: Some(count),
+            ..Default::default()
+        };
+        let proposal = Proposal::SetParameters { changes }.into();
+        (Action::Vote { proposal }, Outcome::VoteRecorded)
+    });
+    genesis.spec.parameters.max_inactive_epochs = 12;
+    build_vectors(genesis, resumptions.into_iter().chain(votes))
+}
+
 fn build_vectors(
     genesis: Genesis,
     results: impl IntoIterator<Item = (Action, Outcome)>,
@@ -159,6 +181,7 @@ fn governance_encodings_are_unchanged_and_survive_their_json() {
         ("governance.json", generate_governance(read_vectors("genesis.json"))),
         ("account_fee.json", generate_account_fee(read_vectors("genesis.json"))),
         ("operator.json", generate_operator(read_vectors("genesis.json"))),
+        ("suspension.json", generate_suspension(read_vectors("genesis.json"))),
         ("application.json", generate_application(read_vectors("genesis.json"))),
     ] {
         let stored: GovernanceVectors = read_vectors(file_name);

@@ -45,6 +45,7 @@ fn generate_vectors() {
     write_vectors("balances.json", &balances::generate_balances());
     write_vectors("application.json", &governance::generate_application(chain.genesis.clone()));
     write_vectors("operator.json", &governance::generate_operator(chain.genesis.clone()));
+    write_vectors("suspension.json", &governance::generate_suspension(chain.genesis.clone()));
     write_vectors("signatures.json", &signatures::generate_signatures(&mut chain));
     write_vectors("light_client.json", &scenarios::generate_scenarios(&mut chain));
     write_vectors("generations.json", &generations::generate_generations(&mut chain));

@@ -158,6 +158,7 @@ impl Api {
             checkpoint_height,
             pending_transaction_count: replica.get_pending_transaction_count(),
             validator: replica.own_index.map(|index| replica.view.get_validators()[index].account),
+            suspension: diagnosis.suspension,
             is_standby: self.node.is_standby() && replica.own_index.is_none(),
             is_next_validator: milestones.is_next_validator,
             has_retired: milestones.has_retired,

@@ -119,6 +119,7 @@ impl<'a> EpochReader<'a> {
             start_timestamp_ms: summary.start_timestamp_ms,
             freeze_position: summary.freeze_position,
             freeze_timestamp_ms: summary.freeze_timestamp_ms,
+            suspended_validators: summary.suspended_accounts.clone(),
             transcript_timestamp_ms: summary.transcript_timestamp_ms,
             end_timestamp_ms: next.map(|next| next.start_timestamp_ms),
             transcript_hash: summary.transcript_hash,

@@ -3,8 +3,8 @@
 use axum::extract::State;
 use axum::response::Response;
 use handoff_api::{
-    Admission, DropWindow, GovernanceInfo, OpenProposal, OwnershipOffer, ScheduledParameters,
-    ValidatorProfiles,
+    Admission, DropWindow, GovernanceInfo, InactiveEpochs, OpenProposal, OwnershipOffer,
+    ScheduledParameters, SuspendedValidator, ValidatorProfiles,
 };
 use handoff_chain::Snapshot;
 use handoff_ledger::{Ledger, LedgerQueries};
@@ -52,6 +52,15 @@ fn describe_governance(state: &Snapshot) -> GovernanceInfo {
         unproven_stake: summary.unproven_stake,
         inactive_validators: summary.inactive_validators,
         departing_validators: summary.departing_validators,
+        inactive_epochs: (staking.iter_inactive_epoch_counts())
+            .map(|(account, epoch_count)| InactiveEpochs { account, epoch_count })
+            .collect(),
+        suspended_validators: (staking.iter_suspended_members())
+            .map(|(member, first_epoch)| SuspendedValidator {
+                validator: member.clone(),
+                first_epoch,
+            })
+            .collect(),
     }
 }
 

@@ -6,7 +6,7 @@
  * @typedef {{name: string, contact: string}} Metadata
  * @typedef {{profiles: (Metadata & {account: string})[]}} Profiles
  * @typedef {Member & Metadata & {reason: string, missing_for_ms: number}} MissingValidator
- * @typedef {{epoch: number, validators: Validator[]}} ValidatorSet
+ * @typedef {{epoch: number, validators: Validator[], suspended_validators?: string[]}} ValidatorSet
  * @typedef {{frozen: ValidatorSet | null, pending: ValidatorSet}} NextValidators
  * @typedef {ValidatorSet & {phase: string, group_key: string, total_stake: string,
  *   start_timestamp_ms: number, end_timestamp_ms: number | null,

@@ -155,7 +155,11 @@ function listChanges(from, to) {
       changes.push(["Keys", account, "Rotated"]);
   }
   for (const { account, stake } of remaining.values())
-    changes.unshift(["Leave", account, `Stake ${formatInteger(stake)}`]);
+    changes.unshift([
+      from.suspended_validators?.includes(account) ? "Suspension" : "Leave",
+      account,
+      `Stake ${formatInteger(stake)}`,
+    ]);
   return changes;
 }
 
