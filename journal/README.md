@@ -296,6 +296,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [An admitted account made its admission irrevocable](bugs/irrevocable-admission.md)
 - [A new leader dropped items whose block it later orphaned](bugs/items-of-late-orphans.md)
 - [A joiner was reported as retired until the next checkpoint](bugs/joiner-reported-retired.md)
+- [Each compressed block that the journal read allocated 2 MiB](bugs/journal-decompression-buffer.md)
 - [The journal grew across restarts](bugs/journal-growth-across-restarts.md)
 - [A truncated journal opened if its bounds file was lost too](bugs/journal-without-bounds-file.md)
 - [A journal without its synced tail or a middle segment was accepted](bugs/journal-without-synced-bytes.md)

@@ -29,12 +29,48 @@ pub fn decode_record(body: &[u8]) -> Option<JournalRecord> {
         return decode(body).ok();
     };
     let header = Header::deserialize(&mut bytes).ok()?;
-    let payload = decode(&zstd::bulk::decompress(bytes, MAX_PAYLOAD_BYTES).ok()?).ok()?;
+    let payload = decode(&decompress_frames(bytes)?).ok()?;
     Some(JournalRecord::Block(Block { header, payload }))
+}
+
+/// Allocates the size that the first frame states. Only a payload without that size, or with several
+/// frames, needs a buffer of [`MAX_PAYLOAD_BYTES`].
+fn decompress_frames(frames: &[u8]) -> Option<Vec<u8>> {
+    let decompress = |capacity| zstd::bulk::decompress(frames, capacity).ok();
+    let stated_bytes = zstd::zstd_safe::get_frame_content_size(frames).ok().flatten();
+    stated_bytes
+        .and_then(|size| decompress(size.min(MAX_PAYLOAD_BYTES as u64) as usize))
+        .or_else(|| decompress(MAX_PAYLOAD_BYTES))
 }
 
 /// Returns `None` unless `body` is a block.
 pub fn decode_block_header(mut body: &[u8]) -> Option<Header> {
     let (tag, header) = <(u8, Header)>::deserialize(&mut body).ok()?;
     matches!(tag, BLOCK_TAG | COMPRESSED_BLOCK_TAG).then_some(header)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn compress_frame(bytes: &[u8]) -> Vec<u8> {
+        zstd::bulk::compress(bytes, 1).unwrap()
+    }
+
+    #[test]
+    fn a_small_payload_allocates_only_its_own_size() {
+        let payload = decompress_frames(&compress_frame(&[7; 1000])).unwrap();
+        assert_eq!((payload.len(), payload.capacity()), (1000, 1000));
+    }
+
+    #[test]
+    fn any_frames_within_the_limit_are_decompressed() {
+        let two_frames = [compress_frame(&[7; 400]), compress_frame(&[7; 600])].concat();
+        let unsized_frame = zstd::stream::encode_all(&[7; 1000][..], 1).unwrap();
+        assert_eq!(zstd::zstd_safe::get_frame_content_size(&unsized_frame).ok(), Some(None));
+        for frames in [two_frames, unsized_frame] {
+            assert_eq!(decompress_frames(&frames), Some(vec![7; 1000]));
+        }
+        assert_eq!(decompress_frames(&compress_frame(&vec![7; MAX_PAYLOAD_BYTES + 1])), None);
+    }
 }
