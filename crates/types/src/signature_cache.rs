@@ -5,8 +5,6 @@
 
 use handoff_crypto::{Hash, Signature};
 
-/// A full ring takes 6 MiB, and covers two thirds of a second at 100,000 transfers/s.
-const MAX_ENTRY_COUNT: usize = 1 << u16::BITS;
 const SET_COUNT: usize = 1 << 15;
 /// A set forgets an entry after this many later ones. That affects 1% of those at half the ring's age.
 const SET_LENGTH: usize = 4;
@@ -17,6 +15,7 @@ type Reference = (u16, u16);
 #[derive(Default)]
 pub(crate) struct SignatureCache {
     entries: Vec<(Hash, Signature)>,
+    /// Its range is the ring's length: 6 MiB, or two thirds of a second at 100,000 transfers/s.
     next_index: u16,
     /// Each set is newest first. The list is empty until the first insertion.
     sets: Vec<[Reference; SET_LENGTH]>,
@@ -63,6 +62,8 @@ mod tests {
     use handoff_crypto::Randomness;
 
     use super::*;
+
+    const MAX_ENTRY_COUNT: usize = 1 << u16::BITS;
 
     #[test]
     fn only_exact_pairs_are_found_and_nearly_all_recent_ones() {
