@@ -88,6 +88,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Pipelined consensus: the design, and what went wrong on the way](decisions/pipelined-consensus.md)
 - [How a plan selects and begins a generation](decisions/plans-and-generations.md)
 - [Scripted scenarios detect the planted bugs in CI](decisions/planted-bug-scenarios.md)
+- [Presence proofs before a handover skips a candidate](decisions/presence-proofs.md)
 - [The campaign missed six liveness bugs](decisions/prolonged-faults.md)
 - [Pruning whole epochs](decisions/pruning-whole-epochs.md)
 - [`Ready` commits with the transcript](decisions/ready-before-endorsement.md)

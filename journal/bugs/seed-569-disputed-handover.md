@@ -10,10 +10,12 @@ seen the signature, got that candidate's pongs, and disputed the handover. The r
 
 **Fix.** The leader counts such a validator's pongs, and so hands over to it. It still gives it no role and ignores its votes. The seed is a regression test.
 
-**What remains,** by reasoning and without a test: a Byzantine candidate can answer the voters and stay silent toward the leader, with the same effect. That costs one view change, which is less than
+**What remained,** by reasoning and without a test: a Byzantine candidate can answer the voters and stay silent toward the leader, with the same effect. That costs one view change, which is less than
 the term that it could have wasted as the leader. A leader policy that lets the voters' evidence correct a skip, instead of punishing it, would remove it.
 
 **Seed 4271** of `79cf726` probably shows that remainder. A generative adversary is a candidate, and two voters complain with `OutOfTurn` about an honest handover. The view change took 0.25 s.
 I read the complaints and the proposals, and not the pongs. It was the only such failure in that day's searches, and 2,000 fresh seeds from 88,100,000 had none.
 
 The next change of the block sizes moved that seed off the fault. So the expected failure is now scripted: the candidate sends nothing to one of four validators.
+
+[Presence proofs](../decisions/presence-proofs.md) have removed that remainder.

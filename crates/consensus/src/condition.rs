@@ -308,6 +308,12 @@ impl NetworkCondition {
         self.quorum_round_trip.max(self.distant_round_trip)
     }
 
+    /// Returns how long a voter waits for a candidate's response. The rest of a commit timeout covers a
+    /// round trip between the leader and that voter.
+    pub fn get_presence_timeout(&self) -> Duration {
+        self.get_commit_timeout() / 2
+    }
+
     /// Returns how long a commit of empty blocks may take. The quorum that votes may be twice as
     /// distant as the measured one, or as distant as nearly all of the stake.
     pub fn get_commit_timeout(&self) -> Duration {

@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_types::{Epoch, Hash, ValidatorIndex, ValidatorSet, VoteDomains};
+use handoff_types::{
+    Epoch, Feature, Hash, ProtocolVersion, ValidatorIndex, ValidatorSet, VoteDomains,
+};
 
 use crate::{ConsensusError, TuningProfile};
 
@@ -14,12 +16,17 @@ pub type RoundTrips<'a> = &'a dyn Fn(ValidatorIndex) -> Option<Duration>;
 pub(crate) struct EpochContext {
     pub domains: VoteDomains,
     pub epoch: Epoch,
+    pub protocol_version: ProtocolVersion,
     pub start_block_hash: Hash,
     pub validators: Arc<ValidatorSet>,
     pub tuning: TuningProfile,
 }
 
 impl EpochContext {
+    pub fn has_presence_proofs(&self) -> bool {
+        self.protocol_version.has_feature(Feature::PresenceProofs)
+    }
+
     pub fn iter_indices(&self) -> Range<ValidatorIndex> {
         0..self.validators.get_members().len() as ValidatorIndex
     }

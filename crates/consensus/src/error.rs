@@ -16,6 +16,8 @@ pub enum ConsensusError {
     Index(ValidatorIndex),
     #[error("the routing has too many groups, aggregators or standbys")]
     Routing,
+    #[error("the presence proof lacks the signature of validator {0}")]
+    Presence(ValidatorIndex),
     #[error("the payload does not match the header's payload_hash")]
     PayloadHash,
     #[error("the blocks do not form a chain from the committed head to their commit proof")]

@@ -19,6 +19,8 @@ pub(crate) struct PeerRecord {
     pub active_at: Option<Duration>,
     /// The validator responded to a ping, and was able to lead.
     pub answered_at: Option<Duration>,
+    /// When the validator's budget of presence requests to this node is full again.
+    pub presence_refilled_at: Duration,
     /// The time of the first ping since it last responded that it can sign, and the number of those pings.
     pub unanswered_pings: Option<(Duration, u8)>,
     /// This node replaced it as an aggregator.

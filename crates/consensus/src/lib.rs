@@ -37,7 +37,7 @@ pub use instance::{Acceptance, Consensus, EpochConfig, ProposalSlot};
 pub use leaders::Schedule;
 pub use message::{
     Certificates, Complaint, ComplaintCertificate, ConsensusMessage, Justification,
-    PartialAggregate, Proposal, Timeout, Vote,
+    PartialAggregate, PresenceProof, Proposal, Timeout, Vote,
 };
 pub use ordering::{MissingBlock, OrderingCore};
 pub use tuning::TuningProfile;

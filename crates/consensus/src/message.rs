@@ -1,10 +1,10 @@
 //! The messages of consensus. The transport authenticates their senders.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_crypto::ConsensusSignature;
+use handoff_crypto::{ConsensusSignature, Signature};
 use handoff_types::{
-    Certificate, ClockReport, Epoch, Header, MultiSignature, Term, TimeoutCertificate, VoteKind,
-    VoteTarget,
+    Certificate, ClockReport, Epoch, Hash, Header, MultiSignature, Term, TimeoutCertificate,
+    ValidatorIndex, VoteKind, VoteTarget,
 };
 
 use crate::Routing;
@@ -89,6 +89,15 @@ pub struct Timeout {
     pub cause: ComplaintCertificate,
 }
 
+/// Shows that `candidate` could lead after the block of `block_hash` was proposed.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PresenceProof {
+    pub epoch: Epoch,
+    pub candidate: ValidatorIndex,
+    pub block_hash: Hash,
+    pub signature: Signature,
+}
+
 /// Every message but a proposal. Each has at most a few bitmaps of the set.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum ConsensusMessage {
@@ -128,6 +137,13 @@ pub enum ConsensusMessage {
         epoch: Epoch,
         term: Term,
     },
+    /// From a voter to a candidate that the proposal of `block_hash` lists as absent.
+    PresenceRequest {
+        epoch: Epoch,
+        block_hash: Hash,
+    },
+    /// From that candidate to the voter, and from the voter to the leader.
+    PresenceProof(Box<PresenceProof>),
 }
 
 impl ConsensusMessage {
@@ -139,7 +155,9 @@ impl ConsensusMessage {
             Self::Certificates(certificates) => certificates.get_epoch(),
             Self::Timeout(timeout) => timeout.certificates.get_epoch(),
             Self::Complaint(complaint) => complaint.certificates.get_epoch(),
+            Self::PresenceProof(proof) => proof.epoch,
             Self::Retraction { epoch }
+            | Self::PresenceRequest { epoch, .. }
             | Self::Ping { epoch, .. }
             | Self::Pong { epoch, .. }
             | Self::Abstention { epoch, .. } => *epoch,

@@ -9,6 +9,7 @@ use handoff_crypto::{
 use handoff_types::{
     Announcement, Checkpoint, Domain, EpochState, HandoffStatement, Hash, KeySession,
     MultiSignature, ProtocolVersion, Randomness, RoundTripReport, ValidatorIndex, ValidatorKeys,
+    VoteDomains,
 };
 
 use crate::{OnlineKeys, RemoteVoter};
@@ -98,6 +99,11 @@ pub trait Signer: Any + Send + Sync {
     /// Signs `Domain::Proposal ‖ proposal_hash` with the identity key.
     fn sign_proposal(&self, proposal_hash: &Hash) -> Signature {
         self.get_identity_key().0.sign(&Domain::Proposal.encode(proposal_hash))
+    }
+
+    /// States with the identity key that this validator can lead, and has learned `block_hash`.
+    fn sign_presence(&self, domains: &VoteDomains, block_hash: &Hash) -> Signature {
+        self.get_identity_key().0.sign(&Domain::Presence.encode(&(domains.newest, block_hash)))
     }
 
     /// See [`RoundTripReport::new`].

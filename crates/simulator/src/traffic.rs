@@ -36,6 +36,9 @@ fn get_kind_name(content: &Content) -> &'static str {
         Message::Consensus(ConsensusMessage::Ping { .. } | ConsensusMessage::Pong { .. }) => {
             "pings"
         }
+        Message::Consensus(
+            ConsensusMessage::PresenceRequest { .. } | ConsensusMessage::PresenceProof(_),
+        ) => "presence",
         _ => "others",
     }
 }

@@ -106,6 +106,8 @@ define_features! {
         AccountFee,
     }
     V6 {
+        /// Voters forward a candidate's signature to the leader, before a handover skips that candidate.
+        PresenceProofs,
         /// A transaction can carry opaque bytes for the application, and its entry the application's result.
         ApplicationTransactions,
         /// A validator can have an operator key and metadata, and its emergency votes have their own limit.

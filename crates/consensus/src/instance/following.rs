@@ -266,7 +266,9 @@ impl Consensus {
             self.resignation.record_other_leader(Duration::from_millis(proposal.delay_ms.into()));
         }
         if round == round.get_term().get_last_round() {
-            for index in routing.abstainers.list(&self.context.validators).unwrap_or_default() {
+            for index in
+                routing.absent_validators.list(&self.context.validators).unwrap_or_default()
+            {
                 self.health[index].abstained_at = Some(now);
             }
             if self.succession.check_handover(&self.leadership, &self.condition, next_leader, now) {
@@ -279,6 +281,9 @@ impl Consensus {
         } else {
             self.monitor.record_proposal(&self.condition, header, *max_gap_ms, now);
             self.hold_late_vote();
+            if !self.outbox.is_own(proposer) {
+                self.request_presence_proofs(&routing.absent_validators, hash, now);
+            }
             self.leadership.successor = (next_leader != proposer).then_some(next_leader);
         }
         self.leadership.tip = Some(Tip::new(hash, header));

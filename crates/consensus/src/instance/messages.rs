@@ -72,6 +72,12 @@ impl Consensus {
                     self.succession.abstainers.insert(sender);
                 }
             }
+            (ConsensusMessage::PresenceRequest { block_hash, .. }, Some(sender)) => {
+                self.handle_presence_request(sender, block_hash, safety, now);
+            }
+            (ConsensusMessage::PresenceProof(proof), Some(sender)) => {
+                self.handle_presence_proof(sender, proof, now)?;
+            }
             (ConsensusMessage::Ping { id, .. }, Some(sender)) => {
                 let pong = self.create_pong(id, safety, now);
                 self.outbox.send_message([sender], pong);
@@ -106,6 +112,16 @@ impl Consensus {
         Ok(())
     }
 
+    /// A successor proposes only once it has recovered, and has all ancestors of its block.
+    pub(super) fn can_lead(&self, safety: &SafetyRules) -> bool {
+        self.find_voting_record(safety).is_some() && !self.core.lacks_committed_block()
+    }
+
+    /// The messages that have waited through a stall precede the poll that records it.
+    pub(super) fn find_available_since(&self, now: Duration) -> Option<Duration> {
+        self.available_since.filter(|_| !self.has_stalled(now))
+    }
+
     pub(super) fn create_pong(
         &self,
         id: u64,
@@ -113,10 +129,7 @@ impl Consensus {
         now: Duration,
     ) -> ConsensusMessage {
         let has_recovered = self.find_voting_record(safety).is_some();
-        // A successor proposes only once it has all ancestors of its block.
-        let can_lead = has_recovered && !self.core.lacks_committed_block();
-        // The pings that have waited through a stall precede the poll that records it.
-        let available_since = self.available_since.filter(|_| !self.has_stalled(now));
+        let (can_lead, available_since) = (self.can_lead(safety), self.find_available_since(now));
         let available_ms = now.saturating_sub(available_since.unwrap_or(now)).as_millis();
         ConsensusMessage::Pong {
             epoch: self.context.epoch,

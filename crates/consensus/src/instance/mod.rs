@@ -7,6 +7,7 @@ mod blocks;
 mod following;
 mod messages;
 mod monitoring;
+mod presence;
 mod proposing;
 mod replacing;
 
@@ -15,7 +16,8 @@ use std::time::Duration;
 
 use handoff_signer::{Membership, SafetyRules, Voter};
 use handoff_types::{
-    Certificate, ChainHead, Epoch, Hash, Height, Term, Time, ValidatorIndex, VoteDomains,
+    Certificate, ChainHead, Epoch, Hash, Height, ProtocolVersion, Term, Time, ValidatorIndex,
+    VoteDomains,
 };
 
 pub use following::Acceptance;
@@ -33,6 +35,7 @@ use crate::{Effect, OrderingCore, RoundTrips, Routing, Schedule, TuningProfile};
 pub struct EpochConfig {
     pub domains: VoteDomains,
     pub epoch: Epoch,
+    pub protocol_version: ProtocolVersion,
     pub schedule: Schedule,
     pub tuning: TuningProfile,
     /// The block that began the epoch, and the leader of its first term.
@@ -92,8 +95,14 @@ impl Consensus {
     ) -> Self {
         let EpochConfig { domains, epoch, schedule, tuning, start_block_hash, head, .. } = config;
         let validators = schedule.get_validators().clone();
-        let context =
-            Arc::new(EpochContext { domains, epoch, start_block_hash, validators, tuning });
+        let context = Arc::new(EpochContext {
+            domains,
+            epoch,
+            protocol_version: config.protocol_version,
+            start_block_hash,
+            validators,
+            tuning,
+        });
         let mut consensus = Self {
             core: OrderingCore::new(context.clone(), head, config.boundary, config.first_leader),
             voter: None,

@@ -142,10 +142,15 @@ impl Consensus {
         };
         let (next_leader, is_due) =
             self.succession.plan_handover(&view, (&self.leadership, &self.monitor, &self.health));
+        let is_due = is_due
+            && (!self.context.has_presence_proofs()
+                || self.succession.can_skip_to(&view, next_leader));
         let mut routing = self.planner.plan_routing(&view, &mut self.health);
         if is_due && can_hand_over {
             round = term.get_last_round();
-            routing.abstainers = self.succession.abstainers.iter().copied().collect();
+            routing.absent_validators = self.succession.abstainers.iter().copied().collect();
+        } else if self.context.has_presence_proofs() {
+            routing.absent_validators = self.succession.queries.list_candidates();
         }
         // No later round of this leader would cover for a lost copy or a missing sum.
         let is_last = ends_epoch || round == term.get_last_round();
@@ -175,6 +180,7 @@ impl Consensus {
         self.core.tree.insert_header(hash, &header);
         self.core.tree.insert_payload(&hash, payload, usize::MAX);
         self.core.approve_payload(&hash);
+        self.succession.queries.record_block(&self.condition, hash, now);
         self.last_proposal = Some(Tip::new(hash, &header));
         let max_gap_ms =
             self.plan_gap((round, hash), now).as_millis().clamp(1, u16::MAX.into()) as u16;

@@ -2,11 +2,12 @@
 //!
 //! | The leader | Is followed by | Module |
 //! | --- | --- | --- |
-//! | Has served its term | The next running candidate of the schedule | `succession` |
+//! | Has served its term | The next running candidate of the schedule | `succession`, `absence` |
 //! | Is silent | Its standby, in the same term | `policy`, `leadership` |
 //! | Finds its own host slow | Its standby too | `resignation` |
 //! | Gets nothing committed, censors or overstays | A view change | `policy`, `view_change` |
 
+mod absence;
 mod backoff;
 mod leadership;
 mod monitor;

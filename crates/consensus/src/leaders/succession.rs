@@ -1,13 +1,14 @@
 //! The regular end of a term: its leader names the next running candidate in a last block.
 //!
 //! The leader pings the candidates, and passes over one only after a long silence. Its voters then
-//! ping that candidate themselves, and complain if it answers.
+//! ping that candidate themselves, and complain if it responds, unless they have already found it absent.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use handoff_types::{Hash, Round, Term, ValidatorIndex, planted_bug};
 
+use super::absence::{AbsenceQueries, PresenceRequests};
 use super::policy::get_grace_period;
 use super::schedule::MAX_PREFERRED_TIMEOUTS;
 use super::{LeaderMonitor, Leadership};
@@ -35,6 +36,8 @@ pub(crate) struct Succession {
     probing_since: Option<Duration>,
     /// The successor that this node has named, and since when.
     announcement: Option<(ValidatorIndex, Duration)>,
+    pub queries: AbsenceQueries,
+    pub requests: PresenceRequests,
     /// The validators that have told this node that they cannot vote in the followed term.
     pub abstainers: BTreeSet<ValidatorIndex>,
     /// How long this node leads the term. It is measured once for each schedule.
@@ -54,11 +57,13 @@ impl Succession {
     pub fn start_term(&mut self) {
         self.restart_probing();
         self.abstainers.clear();
+        self.requests = PresenceRequests::default();
     }
 
     /// Call it when the candidates change.
     pub fn restart_probing(&mut self) {
         (self.probing_since, self.announcement, self.own_term_duration) = (None, None, None);
+        self.queries = AbsenceQueries::default();
     }
 
     /// Lists the candidates whose presence this node needs to know.
@@ -84,8 +89,10 @@ impl Succession {
             self.dispute_term(condition, term, now);
             return false;
         };
-        let deadline = now + condition.get_commit_timeout() / 2;
-        self.skipped.extend(candidates[..rank].iter().map(|index| (*index, term, deadline)));
+        let deadline = now + condition.get_presence_timeout();
+        let unconfirmed =
+            candidates[..rank].iter().filter(|index| !self.requests.has_expired(**index, now));
+        self.skipped.extend(unconfirmed.map(|index| (*index, term, deadline)));
         rank > 0
     }
 
@@ -176,6 +183,13 @@ impl Succession {
         (successor, is_due || (is_term_short && remaining_rounds == 0))
     }
 
+    /// Whether the voters have had the time to vouch for each candidate that precedes `successor`.
+    pub fn can_skip_to(&self, view: &PlanningView, successor: ValidatorIndex) -> bool {
+        let candidates = view.schedule.list_candidates(view.round.get_term().next(), 0);
+        let mut skipped = candidates.into_iter().take_while(|index| *index != successor);
+        skipped.all(|index| self.queries.has_expired(view.condition, index, view.now))
+    }
+
     /// Returns the first candidate that is neither absent nor slow, once it is known to be running.
     fn select_successor(
         &mut self,
@@ -185,20 +199,30 @@ impl Succession {
         let PlanningView { condition, now, .. } = *view;
         let probing_since = *self.probing_since.get_or_insert(now);
         let candidates = view.schedule.list_candidates(view.round.get_term().next(), 0);
+        let max_age = condition.tuning.ping_interval + condition.get_stage_timeout();
+        let get_heard_time =
+            |index: ValidatorIndex| health[index].active_at.max(health[index].answered_at);
         // The candidate finds itself slow from half of this delay, so its pongs cause no dispute.
-        let is_fast = |index: &&_| health[**index].vote_delay / 2 <= condition.max_vote_delay;
-        for &candidate in candidates.iter().filter(is_fast) {
-            let Some(round_trip) = (view.get_round_trip)(candidate) else { continue };
-            let heard_at = health[candidate].active_at.max(health[candidate].answered_at);
-            let max_age = condition.tuning.ping_interval + condition.get_stage_timeout();
-            if candidate == view.leader || is_within(heard_at, max_age, now) {
-                return Some(candidate);
-            }
-            let timeout = condition.get_commit_timeout().max(2 * (round_trip + max_age));
-            if is_within(heard_at.max(Some(probing_since)), timeout, now) {
-                return None;
-            }
-        }
-        Some(candidates[0])
+        let is_fast =
+            |index: ValidatorIndex| health[index].vote_delay / 2 <= condition.max_vote_delay;
+        let find_round_trip = |index| (view.get_round_trip)(index).filter(|_| is_fast(index));
+        let is_present = |&index: &ValidatorIndex| {
+            let is_heard = index == view.leader || is_within(get_heard_time(index), max_age, now);
+            (is_heard && find_round_trip(index).is_some())
+                || is_within(self.queries.get_proof_time(index), max_age, now)
+        };
+        let rank = candidates.iter().position(is_present);
+        let unheard = &candidates[..rank.unwrap_or(candidates.len())];
+        self.queries.set_candidates(unheard, now);
+        let commit_timeout = condition.get_commit_timeout();
+        // Another announcement while a proof is being renewed would restart the notice each time.
+        let may_respond = |&index: &ValidatorIndex| {
+            is_within(self.queries.get_proof_time(index), max_age + commit_timeout, now)
+                || find_round_trip(index).is_some_and(|round_trip| {
+                    let timeout = commit_timeout.max(2 * (round_trip + max_age));
+                    is_within(get_heard_time(index).max(Some(probing_since)), timeout, now)
+                })
+        };
+        (!unheard.iter().any(may_respond)).then(|| candidates[rank.unwrap_or(0)])
     }
 }

@@ -56,8 +56,9 @@ pub struct Routing {
     pub groups: Vec<VoteGroup>,
     /// The validators that continue the term, in this order, if the leader falls silent.
     pub standbys: Vec<ValidatorIndex>,
-    /// In a term's last block, the restarted validators for whose sake the term ends.
-    pub abstainers: Signers,
+    /// In a term's last block, the restarted validators for whose sake the term ends. In any other
+    /// block, the candidates that the leader does not hear.
+    pub absent_validators: Signers,
     /// Whether the leader needs the groups' sums only to judge their aggregators. It then gets its
     /// certificates from its own group's collectors.
     pub samples_sums: bool,
@@ -115,7 +116,9 @@ impl Routing {
         {
             return Err(ConsensusError::Routing);
         }
-        for bitmap in self.groups.iter().map(|group| &group.members).chain([&self.abstainers]) {
+        for bitmap in
+            self.groups.iter().map(|group| &group.members).chain([&self.absent_validators])
+        {
             bitmap.list(&context.validators)?;
         }
         let mut indices = self.iter_aggregators().chain(self.standbys.iter().copied());

@@ -115,6 +115,7 @@ impl Committee {
         let config = EpochConfig {
             domains: build_domains(),
             epoch: EPOCH,
+            protocol_version: ProtocolVersion::default(),
             membership: own_keyring.find_membership(schedule.get_validators()),
             schedule,
             tuning,
@@ -138,6 +139,14 @@ impl Committee {
         let signatures: Vec<_> = keys.map(|it| it.expose_consensus_key().sign(message)).collect();
         let signature = aggregate_signatures(&signatures).expect("the signatures are valid");
         MultiSignature { signers: signers.iter().copied().collect(), signature }
+    }
+
+    pub fn sign_presence(
+        &self,
+        signer: ValidatorIndex,
+        block_hash: &Hash,
+    ) -> handoff_crypto::Signature {
+        self.keyring.0[usize::from(signer)].sign_presence(&build_domains(), block_hash)
     }
 
     pub fn certify_block(

@@ -5,6 +5,7 @@ mod committee;
 mod committing;
 mod conflicts;
 mod leadership;
+mod presence;
 mod remote_votes;
 mod spare_voters;
 mod takeover;

@@ -271,6 +271,7 @@ fn start_epoch(
     let config = EpochConfig {
         domains: state.build_vote_domains(lineage),
         epoch,
+        protocol_version: state.get_active_version(),
         schedule: build_schedule(state),
         tuning,
         start_block_hash: state.start_block_hash,

@@ -93,6 +93,10 @@ impl Generator {
                 complaint.signature =
                     sign_bytes(encode_complaint_message(domains, complaint.term))?;
             }
+            ConsensusMessage::PresenceProof(proof) => {
+                let member = self.find_membership(simulation, epoch)?;
+                proof.signature = member.keys.sign_presence(domains, &proof.block_hash);
+            }
             ConsensusMessage::Timeout(timeout) => {
                 let Timeout { term, certificates, signature, .. } = &mut **timeout;
                 let lock_round = certificates.highest.get_round();

@@ -3,7 +3,6 @@
 use handoff_engine::{ActorId, Message};
 use handoff_types::{ChainId, Domain, Term};
 
-use crate::forged_ancestors::build_schedule;
 use crate::{
     Config, ConsensusMessage, Content, Duration, Fault, GENESIS_TIME_MS, INDEFINITELY, NodeIndex,
     Outcome, SECOND, Simulation, TIMEOUT, Verdict, Violation, are_all_nodes_current, drop_if,
@@ -327,45 +326,32 @@ fn an_idle_node_measures_its_forwarding_time_on_request() -> Outcome {
     Ok(())
 }
 
-/// The candidate answers the voters, and is silent toward one leader, which thus passes over it.
+/// The candidate responds to the voters, and is silent toward one leader, which must not skip it.
 #[test]
-#[should_panic(expected = "expected no timeout under honest leaders")]
 fn a_byzantine_candidate_causes_no_timeout_under_an_honest_leader() {
     let mut config = Config::with_default_parameters(1, vec![1; 4]);
     config.chain.epoch_duration_ms = HOUR_MS as u64;
     let mut simulation = start_configured_network(config).unwrap();
     let count_timeouts = |simulation: &Simulation| simulation.get_status(2).unwrap().timeout_count;
     let initial_count = count_timeouts(&simulation);
-    let last_handover = filter_with_state(&mut simulation, |handover: &mut Option<_>, packet| {
+    let handovers = filter_with_state(&mut simulation, |handovers: &mut Vec<_>, packet| {
         if let Content::Consensus(Message::Proposal { proposal, .. }) = packet.content
             && proposal.header.round == proposal.header.round.get_term().get_last_round()
         {
-            *handover = Some((packet.sender, proposal.header.clone()));
+            handovers.push((packet.sender, proposal.header.next_leader));
         }
         drop_if((packet.sender, packet.recipient) == (BYZANTINE_NODE, 1))
     });
-    let mut last_age = Duration::ZERO;
-    let mut last_round = None;
-    let ends_at = simulation.get_time() + 400 * SECOND;
-    while simulation.get_time() < ends_at && count_timeouts(&simulation) == initial_count {
-        simulation.run_for(SECOND / 10).unwrap();
-        let round = last_handover.borrow().as_ref().map(|(_, header)| header.round);
-        let is_same = std::mem::replace(&mut last_round, round) == round;
-        last_age = if is_same { last_age + SECOND / 10 } else { Duration::ZERO };
-    }
-    if count_timeouts(&simulation) == initial_count {
-        return;
-    }
-    // A timeout with another cause fails these assertions, and so does not count as the known one.
-    let (leader, header) = last_handover.take().expect("a handover precedes the timeout");
-    let next_term = header.round.get_term().next();
-    let first_candidate = build_schedule(&simulation).list_candidates(next_term, 0)[0];
-    assert_eq!((leader, simulation.find_node(first_candidate)), (1, Some(BYZANTINE_NODE)));
-    assert_ne!(header.next_leader, first_candidate, "the handover skips no candidate");
-    assert!(last_age < SECOND, "the timeout follows the handover by {last_age:?}");
-    panic!(
-        "expected no timeout under honest leaders, found one after the handover to {next_term:?}"
+    simulation.run_for(400 * SECOND).unwrap();
+    assert_eq!(
+        count_timeouts(&simulation),
+        initial_count,
+        "expected no timeout under honest leaders"
     );
+    let has_reached_candidate = handovers.take().into_iter().any(|(leader, successor)| {
+        (leader, simulation.find_node(successor)) == (1, Some(BYZANTINE_NODE))
+    });
+    assert!(has_reached_candidate, "node 1 has never handed over to the candidate");
 }
 
 #[test]
