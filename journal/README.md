@@ -294,6 +294,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [An intact report lacked the votes of another node of its signer](bugs/intact-report-of-a-replaced-node.md)
 - [An intermittent read error of an index stopped the node](bugs/intermittent-index-error.md)
 - [A `recover apply` that stopped in its journal write could not be repeated](bugs/interrupted-apply-refused.md)
+- [An invented notice made origins complain about the next leader](bugs/invented-notice-blames-successor.md)
 - [An admitted account made its admission irrevocable](bugs/irrevocable-admission.md)
 - [A new leader dropped items whose block it later orphaned](bugs/items-of-late-orphans.md)
 - [A joiner was reported as retired until the next checkpoint](bugs/joiner-reported-retired.md)

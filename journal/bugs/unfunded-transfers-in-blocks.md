@@ -100,11 +100,9 @@ A model that wrote none of this code tried to refute the proof. The earlier coun
 | --- | --- | --- | --- |
 | Every proposed transfer is paid | A new leader counted its predecessor's blocks once, by the rule for its own payload. If it had not yet executed a sender's credit, it never counted that sender's sweep | With three of seven executors up to 75 ms late, 16 unpaid transfers in 6 s, and none without that delay | Fixed: an ancestor's transfers always count. `a_sweep_at_the_end_of_a_term_is_counted_by_the_next_leader` |
 | No other client is slowed | Barriers have no fee, and 4,096 of them displaced all notices of a block | A test of the mempool. One such peer in the simulator did not slow the other client | Fixed: streams get 3,072 barriers |
-| An omission causes no complaint | A standby drops what a notice names, without the log's evidence. An origin that has resent under the Byzantine leader resends again at 2/3 *T* of the next term, and complains at *T*, before a distant leader can answer | `an_invented_notice_causes_no_complaint_about_the_next_leader`, which drives two mempools. It was not run in the simulator | Open |
+| An omission causes no complaint | A standby drops what a notice names, without the log's evidence. An origin that has resent under the Byzantine leader resends again at 2/3 *T* of the next term, and complains at *T*, before a distant leader can answer | `an_invented_notice_causes_no_complaint_about_the_next_leader`, which drives two mempools. It was not run in the simulator | [Fixed](invented-notice-blames-successor.md) |
 | A leader cannot censor | Each entry of a sender whose balance is below the account fee restarts the clocks of all its transfers | Reading only | The manual states it |
 | Late expiries take only their validator's share | The payload is filled before its timestamp is chosen, so an uncounted sweep can execute | Reading only | The manual and the README state it |
-
-The open gap would close if an origin ignored a resend from before the present term. That lengthens the inclusion bound under consecutive censoring leaders, so it needs a seed campaign.
 
 The test of the remainder checks the 16 stake changes and the edges of both expiry margins. No test bounds a late validator's share, the return of unbonded stake or a late proposal.
 The review found no wrong answer, and no way to lose a funded transfer whose lifetime is at least a second: its origin keeps and resends it.

@@ -2,7 +2,8 @@
 //!
 //! Time counts only up to the arrival of the last block: a leader that proposes nothing is the
 //! concern of consensus. An item that blocks omit is first resent directly to the proposers, then
-//! overdue, and then sent to all validators in an inclusion request.
+//! overdue, and then sent to all validators in an inclusion request. Each term repeats these steps,
+//! since its leader may lack a copy that was sent in an earlier one.
 
 use std::time::Duration;
 
@@ -48,17 +49,38 @@ pub enum Lateness {
 #[derive(Clone, Copy, Debug)]
 pub struct InclusionTimer {
     sent_at: Duration,
+    /// The first resend in the term of the last one.
     first_resent_at: Option<Duration>,
+    /// The [`InclusionBound::term_started_at`] of that resend, which is 0 before a term's first proposal.
+    resend_term_started_at: Duration,
+    /// Whether a notice has made the standbys and the successor drop their copies.
+    is_dropped: bool,
 }
 
 impl InclusionTimer {
     pub fn new(sent_at: Duration) -> Self {
-        Self { sent_at, first_resent_at: None }
+        Self {
+            sent_at,
+            first_resent_at: None,
+            resend_term_started_at: Duration::ZERO,
+            is_dropped: false,
+        }
     }
 
-    pub fn record_resend(&mut self, now: Duration) {
+    pub fn record_resend(&mut self, bound: InclusionBound, now: Duration) {
         self.sent_at = now;
-        self.first_resent_at.get_or_insert(now);
+        if self.find_first_resend(bound).is_none() {
+            (self.first_resent_at, self.resend_term_started_at) =
+                (Some(now), bound.term_started_at);
+        }
+    }
+
+    pub(crate) fn record_drop(&mut self) {
+        self.is_dropped = true;
+    }
+
+    fn find_first_resend(&self, bound: InclusionBound) -> Option<Duration> {
+        self.first_resent_at.filter(|_| self.resend_term_started_at >= bound.term_started_at)
     }
 
     /// Returns whether a resend is due, and the lateness. The item is owed from `eligible_at` on.
@@ -74,12 +96,16 @@ impl InclusionTimer {
             |since: Duration| arrivals.newest_at.saturating_sub(since.max(eligible_at));
         // A block that followed the resend has committed, so the item is in no block that this node
         // missed, and a slow pipeline has had time to drain.
-        let resent_at = self.first_resent_at.filter(|at| arrivals.committed_at > *at);
+        let resent_at = self.find_first_resend(bound).filter(|at| arrivals.committed_at > *at);
         let lateness = match resent_at.map(measure_wait) {
             Some(wait) if wait >= bound.timeout + resend_interval => Lateness::Escalated,
             Some(wait) if wait >= bound.timeout => Lateness::Overdue,
             _ => Lateness::Timely,
         };
-        (measure_wait(self.sent_at) >= resend_interval, lateness)
+        // A new leader proposes only after it has every earlier notice, so it keeps this copy.
+        let send_term_at =
+            self.first_resent_at.map_or(self.sent_at, |_| self.resend_term_started_at);
+        let is_missing = self.is_dropped && send_term_at < bound.term_started_at;
+        (is_missing || measure_wait(self.sent_at) >= resend_interval, lateness)
     }
 }

@@ -596,17 +596,19 @@ impl Stream {
         }
     }
 
-    /// Requeues the transfers that a proposer has dropped, as far as the log justifies that.
+    /// Requeues the transfers that a proposer has dropped, as far as the log justifies that. The others
+    /// stay owed, and are resent as soon as the next term begins.
     pub fn requeue_exhausted(&mut self, senders: &ExhaustedSenders, now: Duration) {
-        let in_flight = self.queues.iter().flat_map(|queue| queue.window.in_flight.values());
-        let dropped = in_flight.filter(|item| {
+        let mut exhausted_ids = Vec::new();
+        for item in self.queues.iter_mut().flat_map(|queue| queue.window.in_flight.values_mut()) {
             let entry = &self.entries[&item.id];
-            senders.is_dropped(&entry.item, item.first_sent_at)
-                && entry.is_sender_exhausted(&self.logged_debits)
-        });
-        for id in Vec::from_iter(dropped.map(|item| item.id)) {
-            self.requeue_in_flight(id, now);
+            if senders.is_dropped(&entry.item, item.first_sent_at) {
+                item.timer.record_drop();
+                exhausted_ids
+                    .extend(entry.is_sender_exhausted(&self.logged_debits).then_some(item.id));
+            }
         }
+        exhausted_ids.into_iter().for_each(|id| self.requeue_in_flight(id, now));
     }
 
     /// Whether an honest proposer may have omitted the item, because its fee might not have been paid.
@@ -746,7 +748,7 @@ impl Stream {
                     true => self.tuning.max_job_length,
                     false => self.tuning.unstaked_resend_length,
                 };
-                let ids = self.queues[index].window.start_resend(min_count, is_staked, now);
+                let ids = self.queues[index].window.start_resend(min_count, is_staked, bound, now);
                 let entries = ids.iter().map(|id| &self.entries[id]);
                 report.resent_items.extend(entries.map(|entry| (entry.class, entry.item.clone())));
             }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::InclusionTimer;
 use crate::item::ItemId;
+use crate::{InclusionBound, InclusionTimer};
 
 pub(crate) struct InFlight {
     pub id: ItemId,
@@ -75,6 +75,7 @@ impl CreditWindow {
         &mut self,
         min_count: usize,
         includes_eligible: bool,
+        bound: InclusionBound,
         now: Duration,
     ) -> Vec<ItemId> {
         let (item_count, mut eligible_at, mut ids) =
@@ -87,7 +88,7 @@ impl CreditWindow {
                 || *sequence < self.highest_acknowledged_sequence
                 || index + 1 == item_count
             {
-                item.timer.record_resend(now);
+                item.timer.record_resend(bound, now);
                 ids.push(item.id);
             }
         }

@@ -998,11 +998,58 @@ fn complains_about_successor(block: &Block) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "expected no complaint about the honest successor")]
 fn an_invented_notice_causes_no_complaint_about_the_next_leader() {
     assert!(!complains_about_successor(&build_block(1, Segment::default())));
     let has_complained = complains_about_successor(&build_notice_block());
     assert!(!has_complained, "expected no complaint about the honest successor");
+}
+
+/// Blocks omit a transfer for 80 rounds, and a new term begins after round `last_round`. Only the block
+/// of `notice_round` has a notice. Returns the rounds of the new term's first resend and complaint.
+fn observe_next_term(last_round: u32, notice_round: Option<u32>) -> (u32, u32) {
+    let (interval, timeout) = (Duration::from_millis(25), Duration::from_millis(300));
+    let mut bound = InclusionBound { timeout, block_interval: interval, ..Default::default() };
+    let mut origin = create_mempool(100);
+    origin.submit_transactions(sign_transfers(1, 0..1), SINGLE_FEE);
+    assert_eq!(origin.take_sendable(SINGLE_FEE).0.len(), 1);
+    let (empty_block, notice_block) = (build_block(1, Segment::default()), build_notice_block());
+    let mut resend_rounds = Vec::new();
+    let complaint_round = (1..=80).find(|&round| {
+        let conditions = Conditions { now: interval * round, ..SINGLE_FEE };
+        if round > last_round {
+            bound.term_started_at = interval * last_round;
+        }
+        let block = if notice_round == Some(round) { &notice_block } else { &empty_block };
+        commit_entries(&mut origin, block, 0, conditions.now);
+        let report = origin.check_inclusion(bound, conditions);
+        resend_rounds
+            .extend((round > last_round && !report.resent_items.is_empty()).then_some(round));
+        round > last_round && report.lateness > Lateness::Timely
+    });
+    assert!(resend_rounds.windows(2).all(|pair| pair[1] - pair[0] == 8), "{resend_rounds:?}");
+    (resend_rounds[0], complaint_round.expect("the origin complains"))
+}
+
+/// The timeout is 12 rounds, and the resend interval 8.
+#[test]
+fn each_leader_gets_a_resend_one_timeout_before_a_complaint_and_at_once_after_a_notice() {
+    for (last_round, notice_round, resend_round) in [
+        (4, None, 12),
+        (4, Some(2), 5),
+        (4, Some(7), 7),
+        // The old term's last block causes a resend, which may precede that block at the new leader.
+        (16, None, 24),
+        (16, Some(16), 17),
+        (30, None, 38),
+        (30, Some(2), 31),
+        (30, Some(45), 38),
+    ] {
+        assert_eq!(
+            observe_next_term(last_round, notice_round),
+            (resend_round, resend_round + 12),
+            "last_round {last_round}, notice_round {notice_round:?}"
+        );
+    }
 }
 
 #[test]

@@ -65,7 +65,7 @@ impl PayloadActor {
         let (is_resend_due, lateness) =
             pending.timer.assess_delay(Duration::ZERO, bound, self.mempool.arrivals);
         if is_resend_due {
-            pending.timer.record_resend(now);
+            pending.timer.record_resend(bound, now);
             pending.send_to(&self.view.targets.proposers, host);
         }
         let needs_inclusion_request = self.view.needs_inclusion_request(lateness);

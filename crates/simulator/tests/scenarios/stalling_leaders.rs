@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use handoff_engine::{Message, RecoveryState};
 use handoff_types::{
-    Block, Certificate, Channel, Header, Payload, ReconfigurationCommand, Round, SharedPayload,
-    Switch, ValidatorIndex, encode,
+    Action, Amount, Barrier, Block, Certificate, Channel, Header, Payload, ReconfigurationCommand,
+    Round, SharedPayload, Switch, ValidatorIndex, encode,
 };
 
+use crate::admission::sign_action;
 use crate::forged_ancestors::*;
 use crate::*;
 
@@ -255,6 +256,69 @@ fn an_improper_handover_without_a_certificate_causes_no_complaint_about_the_succ
 #[test]
 fn an_early_handover_without_a_certificate_causes_no_complaint_about_the_successor() -> Outcome {
     check_conflicting_handovers(|handover| handover.next_leader, 3 * SECOND)
+}
+
+/// For `term_duration`, the leader announces its successor, omits a transfer of each node, and names
+/// their sender in a notice. Returns the number of later complaints, and the transfers' further delay.
+fn observe_invented_notices(term_duration: Duration) -> Result<(usize, Duration), Violation> {
+    let mut leader = ScriptedLeader::start_configured_term(|config| {
+        (config.regions, config.chain.stakes) = (Some(Regions::load_benchmark()), vec![1; 5]);
+        config.transaction_fee = Amount(3);
+    })?;
+    let term = leader.parent.round.get_term();
+    let candidates = build_schedule(&leader.simulation).list_candidates(term.next(), 0);
+    let next_leader =
+        candidates.into_iter().find(|index| *index != leader.parent.proposer).unwrap();
+    let key = leader.simulation.get_owner_key(1).clone();
+    let ids = HONEST_NODES.map(|node| {
+        let (recipient, reference) = (key.get_public_key(), String::new());
+        let action = Action::Transfer { recipient, amount: Amount(1), reference };
+        let transfer = sign_action(&leader.simulation, &key, (node as u64, 60_000), action);
+        let id = transfer.get_id();
+        leader.simulation.submit_transactions(node, vec![transfer]);
+        id
+    });
+    let notice = *key.get_public_key().0.first_chunk().unwrap();
+    let barriers = vec![Barrier([0xff; 16]), Barrier(notice)];
+    let payload = SharedPayload::from(Payload { barriers, ..Payload::default() });
+    for step in 0..term_duration.as_millis() / STEP.as_millis() {
+        if step % 6 == 0 {
+            let round = leader.parent.round.next();
+            let block = leader.create_child(&leader.parent, round, payload.clone());
+            leader.parent = Header { next_leader, ..block.header };
+            leader.broadcast_message(&create_message(leader.parent.clone(), payload.clone()));
+        }
+        leader.simulation.run_for(STEP)?;
+        leader.certify_votes();
+    }
+    let handover = leader.create_child(&leader.parent, term.get_last_round(), Default::default());
+    leader.broadcast_message(&create_message(
+        Header { next_leader, ..handover.header },
+        handover.payload,
+    ));
+    let mut simulation = leader.simulation;
+    let complaint_count = filter_with_state(&mut simulation, move |count: &mut usize, packet| {
+        let is_complaint = matches!(
+            packet.content.get_consensus_message(),
+            Some(ConsensusMessage::Complaint(complaint)) if complaint.term > term
+        );
+        *count += usize::from(is_complaint && packet.sender != BYZANTINE_NODE);
+        drop_if(packet.sender == BYZANTINE_NODE)
+    });
+    let handed_over_at = simulation.get_time();
+    wait_for_commits(&mut simulation, ids.to_vec())?;
+    Ok((complaint_count.take(), simulation.get_time() - handed_over_at))
+}
+
+/// At these times, the successor has dropped the copies of a resend, and no node complains yet.
+#[test]
+fn invented_notices_cause_no_complaint_about_the_successor() -> Outcome {
+    for term_ms in [500, 520, 540] {
+        let (complaint_count, delay) = observe_invented_notices(Duration::from_millis(term_ms))?;
+        assert_eq!(complaint_count, 0, "term_ms {term_ms}");
+        assert!(delay <= ONE_TIMEOUT_LATENCY, "term_ms {term_ms}: the transfers take {delay:?}");
+    }
+    Ok(())
 }
 
 /// The leader proposes a block of transfers and a full block in each `block_interval`. It holds each
