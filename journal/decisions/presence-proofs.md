@@ -32,6 +32,19 @@ A model that had not written the first version found three faults by reading it.
 | A proof is valid for 200 ms, and the notice takes 300 ms. The leader announced the next candidate during each renewal, which restarted the notice, so a short term lasted 10 s | It announces nobody else while it renews a proof |
 | Each request cost the candidate a signature, without a limit | 20 a second for each validator |
 
+## Measurements
+
+These also contain [the fix for invented notices](../bugs/invented-notice-blames-successor.md). 600 fresh seeds from 74,200,000 had no violation.
+
+| `--reference --fault-spread-ms 2000` | Handoff p99 before and after, in simulated ms | Timeouts |
+| --- | --- | --- |
+| No fault, seeds 9110 and 9111 | 420 and 420 | 0 |
+| `killed-random`, seed 9120 | 419 and 419 | 0 |
+| `paused-largest`, seed 9120 | 496 and 496 | 0 |
+
+Each pair's latencies and gaps are equal, so these runs show no cost while the leader hears its first candidate. They do not measure a skip, which costs each voter one request and, for a disconnected
+candidate, delays the handover by at most a commit timeout while the leader keeps proposing.
+
 ## Limits
 
 - A request that has expired stays so for the term. A Byzantine leader that lists a candidate throughout its term may thus skip it after any stall of half a commit timeout. Renewing the request would let a late response cross the handover again.
