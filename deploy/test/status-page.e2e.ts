@@ -296,7 +296,7 @@ test("the page marks old data, and never mixes two chains", TEST_OPTIONS, async 
   assert.doesNotMatch(await readText(page, "body"), new RegExp(first.nodes[1].account));
 
   process.kill(second.nodes[0].pid, "SIGKILL");
-  await waitForText(page, "#warnings", "the node does not answer", "The data below is");
+  await waitForText(page, "#warnings", "the node does not respond", "The data below is");
 });
 
 test("the epoch links keep their position and the focus", TEST_OPTIONS, async (context) => {

@@ -63,7 +63,11 @@ pub fn list_entries() -> Vec<LogEntry> {
 }
 
 pub fn list_handoffs() -> Vec<SignedHandoff> {
-    CHAIN.ledger.iter_epoch_summaries(Epoch(1)).filter_map(|it| it.handoff.clone()).collect()
+    CHAIN
+        .ledger
+        .iter_epoch_summaries(Epoch(1))
+        .filter_map(|summary| summary.handoff.clone())
+        .collect()
 }
 
 pub fn build_receipt() -> Receipt {

@@ -32,15 +32,19 @@ pub fn check_json(input: &[u8]) {
     let Some((kind, bytes)) = input.split_first() else { return };
     let chain_id = CHAIN.genesis.spec.get_chain_id();
     match kind {
-        0 => drop(parse_json::<Transaction>(bytes).map(|it| it.verify(&chain_id))),
-        1 => drop(parse_json::<HandoffPage>(bytes).map(|it| it.decode())),
-        2 => drop(parse_json::<ReceiptInfo>(bytes).map(|it| it.decode())),
+        0 => {
+            drop(parse_json::<Transaction>(bytes).map(|transaction| transaction.verify(&chain_id)))
+        }
+        1 => drop(parse_json::<HandoffPage>(bytes).map(|page| page.decode())),
+        2 => drop(parse_json::<ReceiptInfo>(bytes).map(|receipt| receipt.decode())),
         3 => drop(parse_json::<TransactionStatus>(bytes)),
-        4 => drop(parse_json::<TrustedState>(bytes).map(|it| it.get_key(it.get_latest().epoch))),
-        5 => drop(parse_json::<Evidence>(bytes).map(|it| it.get_signer_epoch())),
+        4 => drop(
+            parse_json::<TrustedState>(bytes).map(|state| state.get_key(state.get_latest().epoch)),
+        ),
+        5 => drop(parse_json::<Evidence>(bytes).map(|evidence| evidence.get_signer_epoch())),
         6 => drop(parse_json::<FutureSet>(bytes)),
         7 => parse_json::<BalanceProofInfo>(bytes)
-            .and_then(|it| it.decode().ok())
+            .and_then(|proof| proof.decode().ok())
             .iter()
             .for_each(crate::proofs::check_balance),
         8 => drop(parse_json::<AccountEntries>(bytes)),

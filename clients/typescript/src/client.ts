@@ -318,7 +318,7 @@ export class Client {
    */
   async submitTransaction(transaction: Transaction): Promise<Commit> {
     this.#requireChainCheck();
-    // A node of another chain answers `invalid_transaction` too, so that is final only from every node.
+    // A node of another chain responds with `invalid_transaction` too, so that is final only from every node.
     const refusingNodes = new Set<NodeClient>();
     const isInvalid = (error: unknown) => hasApiErrorCode(error, "invalid_transaction");
     const isFinal = (error: unknown) =>

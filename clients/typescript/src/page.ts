@@ -19,7 +19,7 @@ export interface ReceiptPage {
   fees?: (string | null)[];
 }
 
-/** What a page must answer. Without `account`, which is lower-case hex, that is the whole log. */
+/** What a page must match. Without `account`, which is lower-case hex, that is the whole log. */
 export interface PageRequest {
   from: number;
   account?: Hex | undefined;
@@ -67,7 +67,7 @@ function involvesAccount({ transaction: { body } }: LogEntry, account: Hex): boo
   return sender === account || (action.type === "transfer" && action.recipient === account);
 }
 
-/** Returns why `page` does not answer `request`. Its positions increase and are below `logSize`. */
+/** Returns why `page` does not match `request`. Its positions increase and are below `logSize`. */
 function findPageError(page: LogPage, logSize: number, request: PageRequest): string | undefined {
   const [{ entries, next_position }, { from, account }] = [page, request];
   const maxPosition = Math.max(from, logSize);
@@ -85,7 +85,7 @@ function findPageError(page: LogPage, logSize: number, request: PageRequest): st
 }
 
 /**
- * Verifies that the entries are in the log and answer `request`. Their `outcome` may be `rejected`. A
+ * Verifies that the entries are in the log and match `request`. Their `outcome` may be `rejected`. A
  * page of an account may omit entries, which a proved balance exposes. No proof covers a `fee`.
  */
 export function verifyPage(

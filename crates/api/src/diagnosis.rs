@@ -11,22 +11,22 @@ use utoipa::ToSchema;
 pub enum AbsenceReason {
     /// There is no connection or relay route to its identity key.
     Unreachable,
-    /// Its connection is open, but its heartbeats have stopped.
+    /// The validator's connection is open, but its heartbeats have stopped.
     Silent,
-    /// It has restarted, and waits for its nonce or for the other validators.
+    /// The validator has restarted, and waits for its nonce or for the other validators.
     Recovering,
-    /// It has restarted without a witness, and waits for its nonce or for `handoff confirm-intact`.
+    /// The validator has restarted without a witness, and waits for its nonce or for `handoff confirm-intact`.
     AwaitingConfirmation,
-    /// Its disk was lost or restored, so it votes only after the others commit its nonce.
+    /// The validator's disk was lost or restored, so it votes only after the others commit its nonce.
     AwaitingNonce,
     CatchingUp,
-    /// Its disk or its replica makes no progress.
+    /// The validator's disk or its replica makes no progress.
     Stalled,
-    /// It reports that it signs no votes, or it reports nothing and is in no recent certificate.
+    /// The validator reports that it signs no votes, or it reports nothing and is in no recent certificate.
     NotVoting,
-    /// Its program lacks the chain's protocol version.
+    /// The validator's program lacks the chain's protocol version.
     Outdated,
-    /// It is connected, but has not done the step that a late handoff waits for.
+    /// The validator is connected, but has not done the step that a late handoff waits for.
     StepPending,
 }
 
@@ -84,7 +84,7 @@ pub struct LateHandoff {
 /// A validator that is in no future set until `handoff validator resume`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Suspension {
-    /// Its present owner.
+    /// The validator's present owner.
     pub account: AccountId,
     /// The first epoch whose set lacks it.
     pub first_epoch: Epoch,

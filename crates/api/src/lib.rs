@@ -55,10 +55,10 @@ pub const MAX_WAIT_MS: u64 = 30_000;
 /// How long a submission waits for its commit before it fails with [`ErrorCode::CommitTimeout`].
 pub const COMMIT_TIMEOUT_MS: u64 = 10_000;
 
-/// Headers of every response. They describe the answering node, which may be behind the chain.
+/// Headers of every response. They describe the responding node, which may be behind the chain.
 pub mod headers {
     pub const CHAIN_ID: &str = "handoff-chain-id";
-    /// A `/v1` request may have it too. A node of another chain then answers `wrong_chain`.
+    /// A `/v1` request may have it too. A node of another chain then responds with `wrong_chain`.
     pub const GENESIS_HASH: &str = "handoff-genesis-hash";
     /// The number of the newest recovery with a loss that the node knows, or 0. In a `/v1` request
     /// it is that of the [`crate::Cursor`], and a node with a lower one responds with `stale`.

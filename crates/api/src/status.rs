@@ -13,11 +13,11 @@ use crate::{DiskUsage, EpochPhase, LateHandoff, MissingValidator, ProtocolStatus
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Recovery {
-    /// It waits for its nonce to commit, or resumes from its disk if the whole chain has stopped.
+    /// The node waits for its nonce to commit, or resumes from its disk if the whole chain has stopped.
     AwaitingNonceOrQuorum,
-    /// Its disk has no witness, so it waits for its nonce to commit or for `handoff confirm-intact`.
+    /// The node's disk has no witness, so it waits for its nonce to commit or for `handoff confirm-intact`.
     AwaitingNonceOrConfirmation,
-    /// Its disk was lost or restored, so it waits for its nonce to commit.
+    /// The node's disk was lost or restored, so it waits for its nonce to commit.
     AwaitingNonce,
     Recovered,
 }
@@ -43,7 +43,7 @@ pub struct Status {
     pub protocol: Option<ProtocolStatus>,
     pub chain_name: String,
     pub chain_id: ChainId,
-    /// It tells apart two chains with the same name. A node of release 0.3.0 omits it.
+    /// The hash tells apart two chains with the same name. A node of release 0.3.0 omits it.
     pub genesis_hash: Option<Hash>,
     /// Whether a transaction's signature should cover `genesis_hash`, because another chain may have
     /// this `chain_id` or the owners have voted to require it.
@@ -72,7 +72,7 @@ pub struct Status {
     /// The time since the last commit, once neither this node nor its peers commit. A node that is
     /// cut off from its peers reports it too.
     pub chain_stopped_for_ms: Option<u64>,
-    /// The validators of `local_epoch` that this node has not heard from or that cannot vote,
+    /// The validators of `local_epoch` that are unreachable or silent, or that cannot vote,
     /// largest first.
     #[serde(default)]
     pub missing_validators: Vec<MissingValidator>,

@@ -14,7 +14,7 @@ pub struct ProtocolStatus {
     pub signer_newest_version: Option<ProtocolVersion>,
     /// The chain's version, once it is newer than this node's program. The node then does not serve.
     pub required_version: Option<ProtocolVersion>,
-    /// It is `null` until a validator announces the version after `active_version`.
+    /// `upgrade` is `null` until a validator announces the version after `active_version`.
     pub upgrade: Option<UpgradeProgress>,
 }
 

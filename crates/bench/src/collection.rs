@@ -1,6 +1,6 @@
 //! After the load: reads the final epochs, handoffs and log, and runs the checker over them.
 //!
-//! Order matters. The final log size is read after the last recorded answer, and the epochs after
+//! Order matters. The final log size is read after the last recorded response, and the epochs after
 //! that size, so each covers everything before it.
 
 use std::collections::BTreeMap;
@@ -28,7 +28,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// Each node is asked for this many receipts, and for at most this many past epochs.
 const SAMPLES_PER_NODE: u64 = 8;
 
-/// Waits until each of `nodes` serves, and records its answers about the past. Returns the nodes
+/// Waits until each of `nodes` serves, and records its responses about the past. Returns the nodes
 /// that served and the names of those that did not.
 pub async fn sample_nodes(
     probes: &Probes,
@@ -61,7 +61,7 @@ pub async fn sample_nodes(
     (serving, late.into_iter().map(|(node, _)| node.name.clone()).collect())
 }
 
-/// The status of each of `nodes` that answers, by name.
+/// The status of each of `nodes` that responds, by name.
 pub async fn read_statuses(nodes: &[Arc<Node>]) -> BTreeMap<String, Status> {
     let read_status = async |node: &Arc<Node>| {
         Some((node.name.clone(), node.client.with_timeout(STATUS_TIMEOUT).get_status().await.ok()?))
@@ -97,7 +97,7 @@ impl ChainReader {
             match request(self.clients[index % self.clients.len()].clone()).await {
                 Ok(value) => return Ok(value),
                 Err(error) if Instant::now() >= deadline => {
-                    return Err(anyhow!("no node answered within {:?}: {error}", self.timeout));
+                    return Err(anyhow!("no node responded within {:?}: {error}", self.timeout));
                 }
                 Err(_) => index += 1,
             }
@@ -142,7 +142,7 @@ impl ChainReader {
         let result = self.call_any_node(epoch.0, request).await;
         let (info, transcript) = result.with_context(|| format!("cannot read epoch {epoch}"))?;
         Ok(EpochRecord {
-            answer: (&info).into(),
+            response: (&info).into(),
             protocol_version: info.protocol_version,
             validators: info.validators,
             start_position: info.start_position,

@@ -205,7 +205,7 @@ impl<'a> Driver<'a> {
         Ok(())
     }
 
-    /// Returns the interval in which load was offered, once every transfer has been answered or
+    /// Returns the interval in which load was offered, once every transfer has been resolved or
     /// the run has failed. `churn` runs meanwhile.
     async fn run_load(
         &self,

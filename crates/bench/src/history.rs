@@ -25,20 +25,20 @@ pub struct Read<T> {
     pub node_index: usize,
     pub sent_us: u64,
     pub received_us: u64,
-    /// `None` if the node refused or did not answer.
-    pub answer: Option<T>,
+    /// `None` if the node refused or did not respond.
+    pub response: Option<T>,
 }
 
-/// A node's answer about the current epoch.
+/// A node's response about the current epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct EpochAnswer {
+pub struct EpochResponse {
     pub epoch: Epoch,
     pub validator_set_hash: Hash,
     pub group_key: GroupKey,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
-pub struct BalanceAnswer {
+pub struct BalanceResponse {
     pub account: AccountId,
     pub balance: Amount,
     /// The length of the log prefix whose result `balance` claims to be.
@@ -49,7 +49,7 @@ pub struct BalanceAnswer {
 #[derive(Clone, Debug, Serialize)]
 pub struct EpochRecord {
     #[serde(flatten)]
-    pub answer: EpochAnswer,
+    pub response: EpochResponse,
     pub protocol_version: ProtocolVersion,
     pub validators: Vec<Validator>,
     pub start_position: Position,
@@ -65,13 +65,13 @@ pub struct EpochRecord {
 
 /// A node's description of an epoch that may be over.
 #[derive(Clone, Debug, Serialize)]
-pub struct PastEpochAnswer {
+pub struct PastEpochResponse {
     pub node_index: usize,
-    pub answer: EpochAnswer,
+    pub response: EpochResponse,
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct ReceiptAnswer {
+pub struct ReceiptResponse {
     pub node_index: usize,
     /// The requested position.
     pub position: Position,
@@ -82,10 +82,10 @@ pub struct ReceiptAnswer {
 #[derive(Default)]
 pub struct History {
     pub submissions: Vec<Submission>,
-    pub epoch_reads: Vec<Read<EpochAnswer>>,
-    pub balance_reads: Vec<Read<BalanceAnswer>>,
-    pub past_epochs: Vec<PastEpochAnswer>,
-    pub receipts: Vec<ReceiptAnswer>,
+    pub epoch_reads: Vec<Read<EpochResponse>>,
+    pub balance_reads: Vec<Read<BalanceResponse>>,
+    pub past_epochs: Vec<PastEpochResponse>,
+    pub receipts: Vec<ReceiptResponse>,
     /// The node and the position of each receipt whose JSON contradicts its bytes.
     pub malformed_receipts: Vec<(usize, Position)>,
     /// The leaf hash of each position that a page has served.
@@ -94,8 +94,8 @@ pub struct History {
     pub page_checkpoints: Vec<SignedCheckpoint>,
     /// The nodes that kept a program without the last epoch's protocol version.
     pub outdated_node_indices: Vec<usize>,
-    /// The answers that were already wrong when they arrived.
-    pub wrong_answers: Vec<String>,
+    /// The responses that were already wrong when they arrived.
+    pub wrong_responses: Vec<String>,
     /// The first checkpoint of each epoch, which ended its gate.
     pub checkpoints: Vec<SignedCheckpoint>,
     /// From epoch 0, read after the last entry of the final log was committed.
@@ -112,10 +112,10 @@ enum Line<'a> {
         genesis: &'a Genesis,
     },
     Submission(&'a Submission),
-    EpochRead(&'a Read<EpochAnswer>),
-    BalanceRead(&'a Read<BalanceAnswer>),
-    PastEpoch(&'a PastEpochAnswer),
-    Receipt(&'a ReceiptAnswer),
+    EpochRead(&'a Read<EpochResponse>),
+    BalanceRead(&'a Read<BalanceResponse>),
+    PastEpoch(&'a PastEpochResponse),
+    Receipt(&'a ReceiptResponse),
     Epoch(&'a EpochRecord),
     Handoff {
         #[serde(with = "hex_encoded")]

@@ -186,7 +186,7 @@ mod tests {
 
     /// Each transfer has a scheduled and a finish time in milliseconds, and may be acknowledged.
     fn build_latencies(transfers: impl IntoIterator<Item = (u64, u64, bool)>) -> Latencies {
-        let answer = Acknowledgement {
+        let response = Acknowledgement {
             position: Position(0),
             epoch: Epoch(0),
             outcome: Outcome::Transferred,
@@ -196,7 +196,7 @@ mod tests {
             kind: SubmissionKind::Transfer,
             scheduled_us: scheduled_ms * 1000,
             finished_us: finished_ms * 1000,
-            acknowledgement: is_acknowledged.then(|| answer.clone()),
+            acknowledgement: is_acknowledged.then(|| response.clone()),
             clock_error_ms: 0,
         };
         Latencies::new(&transfers.into_iter().map(build).collect::<Vec<_>>())

@@ -138,7 +138,7 @@ pub fn run_locally(arguments: RunArguments) -> Result<ExitCode> {
         );
         // A node that shares cores takes every peer for near, and so would see no regions.
         let has_shared_cores = scenario.validators >= MIN_SHARED_CORES_VALIDATORS
-            && scenario.faults.iter().all(|it| it.action != FaultAction::Regions);
+            && scenario.faults.iter().all(|fault| fault.action != FaultAction::Regions);
         let cluster = LocalCluster::create_with_shared_cores(
             scenario.build_network_spec()?,
             directory.path(),

@@ -12,18 +12,20 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 
-use crate::history::{BalanceAnswer, EpochAnswer, History, PastEpochAnswer, Read, ReceiptAnswer};
+use crate::history::{
+    BalanceResponse, EpochResponse, History, PastEpochResponse, Read, ReceiptResponse,
+};
 
 /// One read is sent to a random node at this interval: epochs, balances and a few receipts.
 const READ_INTERVAL: Duration = Duration::from_millis(25);
 const RECEIPT_FRACTION: f64 = 0.05;
-/// Above the 5 s in which a node must answer or refuse.
+/// Above the 5 s in which a node must respond or refuse.
 pub const READ_TIMEOUT: Duration = Duration::from_secs(7);
 /// The resolution of the time until a node serves.
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const FAULTED_READ_INTERVAL: Duration = Duration::from_millis(500);
 
-impl From<&EpochInfo> for EpochAnswer {
+impl From<&EpochInfo> for EpochResponse {
     fn from(info: &EpochInfo) -> Self {
         Self {
             epoch: info.epoch,
@@ -37,7 +39,7 @@ pub struct Probes {
     pub network: Arc<Network>,
     pub load: Arc<Load>,
     pub history: Mutex<History>,
-    /// The reads that got no answer, by [`describe_error`].
+    /// The reads that got no response, by [`describe_error`].
     pub refusals: Mutex<std::collections::BTreeMap<String, u64>>,
 }
 
@@ -57,13 +59,13 @@ impl Probes {
         if let Err(error) = &result {
             *self.refusals.lock().entry(describe_error(error)).or_default() += 1;
         }
-        Read { node_index: node.index, sent_us, received_us, answer: result.ok() }
+        Read { node_index: node.index, sent_us, received_us, response: result.ok() }
     }
 
     pub async fn read_epoch(&self, node: &Node) -> Option<Epoch> {
         let request = async |client: NodeClient| Ok((&client.get_current_epoch().await?).into());
-        let read: Read<EpochAnswer> = self.send_read(node, request).await;
-        let epoch = read.answer.map(|answer| answer.epoch);
+        let read: Read<EpochResponse> = self.send_read(node, request).await;
+        let epoch = read.response.map(|response| response.epoch);
         self.history.lock().epoch_reads.push(read);
         epoch
     }
@@ -71,7 +73,7 @@ impl Probes {
     pub async fn read_balance(&self, node: &Node, account: AccountId) {
         let request = async |client: NodeClient| {
             let info = client.get_account(&account).await?;
-            Ok(BalanceAnswer { account, balance: info.balance, log_size: info.log_size })
+            Ok(BalanceResponse { account, balance: info.balance, log_size: info.log_size })
         };
         let read = self.send_read(node, request).await;
         self.history.lock().balance_reads.push(read);
@@ -79,20 +81,20 @@ impl Probes {
 
     pub async fn read_past_epoch(&self, node: &Node, epoch: Epoch) {
         let request = async |client: NodeClient| Ok((&client.get_epoch(epoch).await?).into());
-        if let Some(answer) = self.send_read(node, request).await.answer {
+        if let Some(response) = self.send_read(node, request).await.response {
             self.history
                 .lock()
                 .past_epochs
-                .push(PastEpochAnswer { node_index: node.index, answer });
+                .push(PastEpochResponse { node_index: node.index, response });
         }
     }
 
     pub async fn read_receipt(&self, node: &Node, position: Position) {
         let request = async |client: NodeClient| client.get_receipt(position).await;
-        let Some(info) = self.send_read(node, request).await.answer else { return };
+        let Some(info) = self.send_read(node, request).await.response else { return };
         let (node_index, history) = (node.index, &mut *self.history.lock());
         match info.decode() {
-            Ok(receipt) => history.receipts.push(ReceiptAnswer { node_index, position, receipt }),
+            Ok(receipt) => history.receipts.push(ReceiptResponse { node_index, position, receipt }),
             Err(_) => history.malformed_receipts.push((node_index, position)),
         }
     }
@@ -126,7 +128,7 @@ impl Probes {
         }
     }
 
-    /// Reads from a faulted node until it is dropped. A stale answer is most likely here.
+    /// Reads from a faulted node until it is dropped. A stale response is most likely here.
     pub async fn run_faulted_reads(&self, node: &Node) {
         loop {
             self.read_present(node).await;
@@ -139,7 +141,7 @@ impl Probes {
         tokio::join!(self.read_epoch(node), self.read_balance(node, most_active_account)).0
     }
 
-    /// Returns once `node` answers a read of the current epoch.
+    /// Returns once `node` responds to a read of the current epoch.
     pub async fn wait_until_serving(&self, node: &Node) {
         while self.read_present(node).await.is_none() {
             tokio::time::sleep(RETRY_INTERVAL).await;

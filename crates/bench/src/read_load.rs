@@ -1,4 +1,4 @@
-//! The reads of `load.read_rate`: balances, look-ups of ids and pages, with every answer checked.
+//! The reads of `load.read_rate`: balances, look-ups of ids and pages, with every response checked.
 //!
 //! They have their own threads and connections, as other clients would.
 
@@ -20,7 +20,7 @@ use rand::seq::IndexedRandom;
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 
-use crate::history::{BalanceAnswer, Read};
+use crate::history::{BalanceResponse, Read};
 use crate::probes::{Probes, READ_TIMEOUT};
 
 /// One thread offers up to this many reads a second.
@@ -45,7 +45,7 @@ enum Request {
 
 pub struct ReadLoad {
     probes: Arc<Probes>,
-    /// Of the answered reads, from their scheduled times.
+    /// Of the served reads, from their scheduled times.
     latencies_us: Mutex<Vec<u64>>,
     unsent_count: AtomicUsize,
 }
@@ -98,9 +98,9 @@ impl ReadLoad {
         let percentile = generator.random_range(0..100);
         match (percentile, (percentile < 25).then(|| self.sample_acknowledged(generator)).flatten())
         {
-            (..3, Some((_, answer))) => Request::LogPage(answer.position),
-            (..5, Some((_, answer))) => Request::ProvedPage(answer.position),
-            (_, Some((id, answer))) => Request::AcknowledgedId(id, answer),
+            (..3, Some((_, response))) => Request::LogPage(response.position),
+            (..5, Some((_, response))) => Request::ProvedPage(response.position),
+            (_, Some((id, response))) => Request::AcknowledgedId(id, response),
             (..45, None) => {
                 let now_ms = self.probes.network.clock.convert_to_unix_ms(time_us);
                 let mut id = TransactionId(generator.random());
@@ -169,7 +169,7 @@ impl ReadLoad {
         }
     }
 
-    /// Checks the answer, or records it for the check against the final log.
+    /// Checks the response, or records it for the check against the final log.
     async fn send_request(
         &self,
         node_index: usize,
@@ -181,9 +181,12 @@ impl ReadLoad {
             Request::Balance(account) => {
                 let sent_us = clock.get_time_us();
                 let info = client.get_account(&account).await?;
-                let answer =
-                    Some(BalanceAnswer { account, balance: info.balance, log_size: info.log_size });
-                let read = Read { node_index, sent_us, received_us: clock.get_time_us(), answer };
+                let response = Some(BalanceResponse {
+                    account,
+                    balance: info.balance,
+                    log_size: info.log_size,
+                });
+                let read = Read { node_index, sent_us, received_us: clock.get_time_us(), response };
                 history.lock().balance_reads.push(read);
                 Ok(())
             }
@@ -205,7 +208,7 @@ impl ReadLoad {
             }
         };
         if let Err(cause) = result {
-            history.lock().wrong_answers.push(format!("node {node_index} {cause}"));
+            history.lock().wrong_responses.push(format!("node {node_index} {cause}"));
         }
         Ok(())
     }
@@ -257,5 +260,5 @@ impl ReadLoad {
 fn check_status(actual: TransactionStatus, expected: TransactionStatus) -> Result<(), String> {
     (actual == expected)
         .then_some(())
-        .ok_or_else(|| format!("answered {actual:?}, expected {expected:?}"))
+        .ok_or_else(|| format!("responded with {actual:?}, expected {expected:?}"))
 }

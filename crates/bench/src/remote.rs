@@ -33,7 +33,7 @@ const SCENARIO_FILE: &str = "scenario.toml";
 /// Leavers keep running as observers, so these nodes remain seeds.
 const SEED_COUNT: usize = 4;
 const THREAD_COUNT: usize = 32;
-/// A further driver may wait for its last answers for the SDK's 75 s, and then uploads.
+/// A further driver may wait for its last responses for the SDK's 75 s, and then uploads.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(180);
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(3);
 /// The scenario's epoch 0 is the first whose freeze is at least this far ahead, or a new one.

@@ -304,9 +304,9 @@ impl Report {
         let transcript_sizes =
             history.epochs.iter().map(|record| get_encoded_size(&record.transcript));
         self.transcript_bytes = transcript_sizes.max().unwrap_or_default();
-        let answers = || history.submissions.iter().filter_map(|s| s.acknowledgement.as_ref());
-        for answer in answers() {
-            if let Outcome::Rejected(reason) = answer.outcome {
+        let responses = || history.submissions.iter().filter_map(|s| s.acknowledgement.as_ref());
+        for response in responses() {
+            if let Outcome::Rejected(reason) = response.outcome {
                 let code = serde_json::json!(reason).as_str().unwrap_or_default().to_owned();
                 *self.rejections.entry(code).or_default() += 1;
             }
@@ -314,15 +314,18 @@ impl Report {
         let count_kind = |kind| history.submissions.iter().filter(|s| s.kind == kind).count();
         self.checked.extend([
             ("log_entries", log_size as usize),
-            ("acknowledgements", answers().count()),
+            ("acknowledgements", responses().count()),
             ("resubmissions", count_kind(SubmissionKind::Resubmission)),
             ("bad_signatures", count_kind(SubmissionKind::BadSignature)),
             (
                 "stake_changes",
-                answers().filter(|a| matches!(a.outcome, Outcome::StakeChanged { .. })).count(),
+                responses().filter(|a| matches!(a.outcome, Outcome::StakeChanged { .. })).count(),
             ),
-            ("epoch_reads", history.epoch_reads.iter().filter_map(|read| read.answer).count()),
-            ("balance_reads", history.balance_reads.iter().filter_map(|read| read.answer).count()),
+            ("epoch_reads", history.epoch_reads.iter().filter_map(|read| read.response).count()),
+            (
+                "balance_reads",
+                history.balance_reads.iter().filter_map(|read| read.response).count(),
+            ),
             ("past_epoch_reads", history.past_epochs.len()),
             ("receipts", history.receipts.len()),
             ("page_entries", history.served_leaves.len()),

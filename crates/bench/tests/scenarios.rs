@@ -298,7 +298,8 @@ async fn three_drivers_share_the_load_and_one_history() {
         workspace.assert_success(&format!("{drive} --report report.json"))
     });
     let drivers = report["drivers"].as_array().unwrap();
-    let counts: Vec<_> = drivers.iter().map(|it| it["submissions"].as_u64().unwrap()).collect();
+    let counts: Vec<_> =
+        drivers.iter().map(|driver| driver["submissions"].as_u64().unwrap()).collect();
     assert!(counts.len() == 3 && !counts.contains(&0), "the drivers submitted {counts:?}");
     let submission_count: u64 = counts.iter().sum();
     assert_eq!(report["checked"]["acknowledgements"], submission_count);

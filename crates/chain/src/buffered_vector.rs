@@ -107,7 +107,7 @@ impl<V: PersistentVector> ChangeLog<V> {
 
 /// What equal clones share: the first `batch_count` batches of `log`, or their result.
 struct Revision<V: PersistentVector> {
-    /// It is cleared only after `applied` is set.
+    /// `log` is cleared only after `applied` is set.
     log: ArcSwapOption<ChangeLog<V>>,
     batch_count: usize,
     applied: OnceLock<V>,

@@ -11,7 +11,7 @@ use crate::replay::ReplayIndex;
 /// A state that can look up its transactions. It dereferences to that state.
 ///
 /// The index of the replay window is too large to copy, so it is shared with the [`crate::Chain`].
-/// It only suggests candidates, which the reader confirms in its own state.
+/// The index only suggests candidates, which the reader confirms in its own state.
 #[derive(Clone)]
 pub struct ChainReader {
     pub(crate) state: Snapshot,

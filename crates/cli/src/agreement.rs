@@ -37,7 +37,7 @@ impl Balances {
     /// Refuses now what the ledger would refuse only after the whole ceremony.
     pub fn read_proposal(path: &Path, validators: &[Registration]) -> Result<Self, FileError> {
         print_progress(format_args!("reading {}", path.display()));
-        // It keeps 8 bytes of each row, and compares accounts only if those are equal.
+        // The check keeps 8 bytes of each row, and compares accounts only if those are equal.
         let (seed, mut fingerprints) = (RandomState::new(), Vec::new());
         let (mut hasher, mut total) = (BalancesHasher::default(), Some(0u128));
         files::visit_proposed_balances(path, |row @ (account, balance)| {

@@ -265,8 +265,9 @@ impl Command {
                 let dealing = ceremony::deal(&spec, &*membership.keys, randomness);
                 let dealing = dealing.map_err(|error| locate_ceremony_error(error, &[]))?;
                 files::write_json(&path, &dealing, WriteMode::CreateNew)?;
-                let is_own =
-                    |it: &&Registration| it.keys.keys == *membership.keys.get_public_keys();
+                let is_own = |registration: &&Registration| {
+                    registration.keys.keys == *membership.keys.get_public_keys()
+                };
                 let own = spec.validators.iter().find(is_own).context("no registration is ours")?;
                 let mut result = describe_spec(&spec, balances.as_ref());
                 result["dealer"] =

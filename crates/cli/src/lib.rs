@@ -176,7 +176,7 @@ enum ClientCommand {
     },
     /// Show one node's local state, and what a running handoff waits for
     Status {
-        /// Succeed whenever the node answers, as a liveness check should
+        /// Succeed whenever the node responds, as a liveness check should
         #[arg(long)]
         allow_not_ready: bool,
         #[command(flatten)]

@@ -28,15 +28,15 @@ fn describe_gate(status: &Status) -> &'static str {
 }
 
 fn summarize_validators(validators: &[MissingValidator]) -> Value {
-    let summarize_validator = |it: &MissingValidator| {
+    let summarize_validator = |missing: &MissingValidator| {
         json!({
-            "account": it.account,
-            "stake": it.stake,
-            "address": it.address,
-            "reason": it.reason,
-            "missing_seconds": it.missing_for_ms / 1000,
-            "name": it.name,
-            "contact": it.contact,
+            "account": missing.account,
+            "stake": missing.stake,
+            "address": missing.address,
+            "reason": missing.reason,
+            "missing_seconds": missing.missing_for_ms / 1000,
+            "name": missing.name,
+            "contact": missing.contact,
         })
     };
     validators.iter().map(summarize_validator).collect()
@@ -193,7 +193,7 @@ impl Wait {
 
     pub async fn run_command(self, output: &Output) -> Result<()> {
         let nodes = self.select_nodes()?;
-        let mut last_condition = "the node has not answered".to_owned();
+        let mut last_condition = "the node has not responded".to_owned();
         let mut next_report_at = Instant::now();
         let mut first_pass_count = None;
         let poll = async {

@@ -1,6 +1,6 @@
 //! The client SDK. It needs a Tokio runtime, and no part of the node.
 //!
-//! - [`NodeClient`] calls one node, once, and trusts its answers.
+//! - [`NodeClient`] calls one node, once, and trusts its responses.
 //! - [`Client`] submits transactions through whichever of many nodes works.
 //! - [`LightClient`] follows a chain and trusts no node.
 //! - [`audit_chain`] verifies every transcript and handoff from genesis.

@@ -304,7 +304,7 @@ impl Progress<'_> {
                 && submission
                     .acknowledgement
                     .as_ref()
-                    .is_some_and(|answer| !answer.outcome.is_rejection())
+                    .is_some_and(|response| !response.outcome.is_rejection())
         });
         let latency =
             Percentiles::compute(committed.map(|s| s.finished_us.saturating_sub(s.scheduled_us)));

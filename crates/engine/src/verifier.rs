@@ -57,7 +57,7 @@ pub enum VerificationResult {
 }
 
 pub struct VerifiedBatches {
-    /// The number of jobs that this result answers.
+    /// The number of jobs that this result completes.
     pub job_count: usize,
     pub valid: Vec<Batch<VerifiedTransaction>>,
     /// The peer that sent each of the other batches.

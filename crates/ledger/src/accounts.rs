@@ -17,11 +17,11 @@ use crate::balance_cache::BalanceCache;
 pub struct Accounts {
     balances: BufferedTable,
     index: Arc<RwLock<HashIndex>>,
-    /// It has only existing accounts, and is empty between blocks.
+    /// The cache has only existing accounts, and is empty between blocks.
     cache: BalanceCache,
     /// The number of accounts that the last block with any has used.
     previous_cached_count: usize,
-    /// It includes the accounts that are only in the cache.
+    /// The count includes the accounts that are only in the cache.
     account_count: usize,
 }
 

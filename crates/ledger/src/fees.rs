@@ -105,7 +105,7 @@ impl Ledger {
     }
 
     /// Returns the allowance that covers `body`, or `None` if the action is never free.
-    /// It fails if the action is free for validators, and the sender may not act for one.
+    /// Fails if the action is free for validators, and the sender may not act for one.
     fn authorize_free_action(
         &self,
         context: &ExecutionContext,

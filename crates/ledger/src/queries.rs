@@ -10,7 +10,7 @@ use crate::Ledger;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Account {
     pub balance: Amount,
-    /// Its stake in the pending or the suspended set, which includes every accepted change.
+    /// The account's stake in the pending or the suspended set, which includes every accepted change.
     pub bonded_stake: Stake,
     /// Oldest first.
     pub unbondings: Vec<Unbonding>,
@@ -72,13 +72,17 @@ impl LedgerQueries for Snapshot {
     }
 
     fn get_account(&self, account: &AccountId) -> Account {
-        let releases =
-            get_ledger(self).staking.iter_unreleased().filter(|it| it.account == *account);
+        let releases = get_ledger(self)
+            .staking
+            .iter_unreleased()
+            .filter(|release| release.account == *account);
         Account {
             balance: self.get_balance(account),
             bonded_stake: (get_ledger(self).staking.find_registered_member(account))
                 .map_or(Stake(0), |member| member.stake),
-            unbondings: releases.map(|it| it.describe_unbonding(&self.get_context())).collect(),
+            unbondings: releases
+                .map(|release| release.describe_unbonding(&self.get_context()))
+                .collect(),
         }
     }
 

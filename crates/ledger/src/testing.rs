@@ -145,7 +145,7 @@ impl TestChain {
         Box::new(derive_keys(key_seed).prove_keys(&chain_id, &account, randomness))
     }
 
-    /// It expires 30 s after the next block.
+    /// The transaction expires 30 s after the next block.
     pub fn build_transaction(&mut self, sender: u64, action: Action) -> Transaction {
         self.next_nonce += 1;
         let (sender, nonce) = (derive_account(sender), Nonce(self.next_nonce));

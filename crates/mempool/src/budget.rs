@@ -13,7 +13,7 @@ use crate::Conditions;
 use crate::notices::{AccountPrefix, NOTICE_BYTES};
 use crate::proposed::ProposedBlocks;
 
-/// The state of this many transactions fits the L1 cache. A full payload has unused room for at most
+/// The state of this many transactions fits the L1 cache. A full payload has unused capacity for at most
 /// this many omitted ones.
 const CHECK_BATCH_LENGTH: usize = 64;
 

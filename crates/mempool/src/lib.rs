@@ -253,7 +253,7 @@ impl Mempool {
         }
     }
 
-    /// Like [`Mempool::submit_transactions`], but the queue has room for all new transfers or for none,
+    /// Like [`Mempool::submit_transactions`], but the queue has capacity for all new transfers or for none,
     /// so their client learns of a refusal at once. Returns the queue's state after such a refusal.
     pub fn submit_batch(
         &mut self,

@@ -225,7 +225,7 @@ impl StallDetector {
     }
 }
 
-/// It never accesses the disk, so that it can report a file system that hangs.
+/// The monitor never accesses the disk, so that it can report a file system that hangs.
 pub(crate) struct HealthMonitor {
     node: NodeHandle,
     diagnosis: DiagnosisMonitor,

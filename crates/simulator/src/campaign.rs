@@ -332,7 +332,7 @@ impl Campaign {
         let summary =
             simulation.check_latency(&honest_nodes, PROBE_DURATION, MAX_BYZANTINE_LATENCY)?;
         let latency = summary.transfers.max.max(summary.reads.max);
-        simulation.recovery_times.insert("an answer beside Byzantine validators", latency);
+        simulation.recovery_times.insert("a response beside Byzantine validators", latency);
         Ok(())
     }
 
@@ -431,7 +431,7 @@ impl Campaign {
             18 => {
                 let nodes = &self.simulation.nodes;
                 let sender = nodes.iter().position(|node| node.adversary.is_some());
-                let source = sender.map_or(FloodSource::Strangers, FloodSource::Node);
+                let source = sender.map_or(FloodSource::UnstakedPeers, FloodSource::Node);
                 let flood = randomness.sample_choice(Flood::ALL);
                 Fault::Flood { flood, source, interval: FLOOD_INTERVAL }
             }

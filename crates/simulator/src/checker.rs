@@ -264,7 +264,7 @@ impl Checker {
         require!(
             height >= required_height,
             FreshReads,
-            "a read was answered at height {height} after the commit of height {required_height}"
+            "a read was served at height {height} after the commit of height {required_height}"
         );
         self.check_snapshot(snapshot)
     }

@@ -1,4 +1,4 @@
-//! Clients that send transfers and reads to random nodes, and resubmit until they get an answer.
+//! Clients that send transfers and reads to random nodes, and resubmit until they get a response.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use crate::{NodeIndex, Simulation};
 
 const RESUBMIT_INTERVAL: Duration = Duration::from_millis(700);
 const LONG_EXPIRY_MS: u64 = 30 * 60 * 1000;
-/// Past this many unanswered transactions, the clients wait.
+/// Past this many unresolved transactions, the clients wait.
 const MAX_UNRESOLVED: usize = 40;
 
 #[derive(Default)]
@@ -131,8 +131,8 @@ impl Simulation {
         Some(read_id)
     }
 
-    /// Counts the reads that the node's current process has answered.
-    pub fn count_answered_reads(&self, node: NodeIndex) -> usize {
+    /// Counts the reads that the node's current process has served.
+    pub fn count_served_reads(&self, node: NodeIndex) -> usize {
         self.nodes[node].process.as_ref().map_or(0, |process| process.answered_read_count)
     }
 

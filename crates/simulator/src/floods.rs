@@ -77,7 +77,7 @@ impl Flood {
 pub enum FloodSource {
     Node(NodeIndex),
     /// Each volley comes from a new identity that is in no validator set.
-    Strangers,
+    UnstakedPeers,
 }
 
 #[derive(Clone, Debug)]
@@ -135,7 +135,7 @@ impl Simulation {
                     FloodSource::Node(sender) => {
                         self.transmit_bytes(sender, victim, *channel, bytes, Duration::ZERO);
                     }
-                    FloodSource::Strangers => {
+                    FloodSource::UnstakedPeers => {
                         self.inject_from_unstaked_peer(identity, victim, *channel, bytes.clone());
                     }
                 }

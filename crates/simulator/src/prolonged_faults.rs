@@ -229,7 +229,7 @@ fn run_crash_loop(
     simulation.run_until(PROGRESS_TIMEOUT, |simulation| simulation.get_model().get_epoch() > epoch)
 }
 
-/// Once the timeouts have adapted to a slow disk in the quorum, an answer takes only a few syncs.
+/// Once the timeouts have adapted to a slow disk in the quorum, a response takes only a few syncs.
 fn run_slow_disk(
     simulation: &mut Simulation,
     randomness: &mut Randomness,

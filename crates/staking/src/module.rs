@@ -1,4 +1,4 @@
-//! The module's construction, its parts of a snapshot and its answers to the chain.
+//! The module's construction, its parts of a snapshot and its responses to the chain.
 
 use std::any::Any;
 use std::collections::BTreeMap;

@@ -86,7 +86,7 @@ pub enum Phase {
     },
     /// The switch is committed, and this epoch ends after the block at `boundary`.
     Switching {
-        /// Its `start_position` and `start_timestamp_ms` are 0 until it is entered.
+        /// The next epoch's `start_position` and `start_timestamp_ms` are 0 until it is entered.
         next: Arc<EpochState>,
         boundary: Height,
     },

@@ -18,6 +18,7 @@ mod landmarks;
 mod legacy;
 mod limited;
 pub mod limits;
+mod log_entry;
 pub mod merkle;
 mod network_clock;
 mod numbers;
@@ -61,6 +62,7 @@ pub use keys::*;
 pub use landmarks::{Landmarks, MAX_LANDMARK_COUNT};
 pub use legacy::*;
 pub use limited::exceeds_decoding_limit;
+pub use log_entry::*;
 pub use network_clock::{
     ChainTime, ClockFault, ClockReading, ClockReport, ClockSample, ClockStatus, MAX_BLOCK_AGE_MS,
     MAX_CLOCK_DRIFT_MS, NetworkClock, SetClocks,

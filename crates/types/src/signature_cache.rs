@@ -14,7 +14,6 @@ type Reference = (u16, u16);
 
 #[derive(Default)]
 pub(crate) struct SignatureCache {
-    /// The ring wraps with `next_index`. It then takes 6 MiB, and covers two thirds of a second at 100,000 transfers/s.
     entries: Vec<(Hash, Signature)>,
     /// Its range is the ring's length: 6 MiB, or two thirds of a second at 100,000 transfers/s.
     next_index: u16,

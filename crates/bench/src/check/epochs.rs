@@ -1,4 +1,4 @@
-//! P1 and P3: the chain of epochs from genesis, and every answer that names an epoch's key.
+//! P1 and P3: the chain of epochs from genesis, and every response that names an epoch's key.
 
 use std::sync::Arc;
 
@@ -10,19 +10,19 @@ use handoff_types::{
 use rayon::prelude::*;
 
 use super::{Findings, Promise, require};
-use crate::history::{EpochAnswer, EpochRecord, History, Read, ReceiptAnswer};
+use crate::history::{EpochRecord, EpochResponse, History, Read, ReceiptResponse};
 
 pub(super) fn check_epochs(genesis: &Genesis, history: &History, findings: &mut Findings) {
     let chain_id = genesis.spec.get_chain_id();
     let epochs = &history.epochs;
     let genesis_set_hash = genesis.spec.build_session().ok().map(|s| s.recipients.get_hash());
-    let is_genesis = |EpochRecord { answer, .. }: &EpochRecord| {
-        Some(answer.validator_set_hash) == genesis_set_hash
-            && answer.group_key == genesis.transcript.get_group_key()
+    let is_genesis = |EpochRecord { response, .. }: &EpochRecord| {
+        Some(response.validator_set_hash) == genesis_set_hash
+            && response.group_key == genesis.transcript.get_group_key()
     };
     require!(findings, P1, epochs.first().is_some_and(is_genesis), "epoch 0 is not the genesis");
     for (record, index) in epochs.iter().zip(0..) {
-        let EpochAnswer { epoch, validator_set_hash, .. } = record.answer;
+        let EpochResponse { epoch, validator_set_hash, .. } = record.response;
         require!(findings, P3, epoch == Epoch(index), "epoch {epoch} is served as epoch {index}");
         require!(
             findings,
@@ -34,15 +34,15 @@ pub(super) fn check_epochs(genesis: &Genesis, history: &History, findings: &mut 
     check_handoffs(genesis, history, findings);
     check_versions(history, findings);
 
-    let current = history.epoch_reads.iter().filter_map(|r| Some((r.node_index, r.answer?)));
-    let past = history.past_epochs.iter().map(|past| (past.node_index, past.answer));
-    for (node_index, answer) in current.chain(past) {
-        let expected = find_epoch(epochs, answer.epoch).map(|record| record.answer);
+    let current = history.epoch_reads.iter().filter_map(|r| Some((r.node_index, r.response?)));
+    let past = history.past_epochs.iter().map(|past| (past.node_index, past.response));
+    for (node_index, response) in current.chain(past) {
+        let expected = find_epoch(epochs, response.epoch).map(|record| record.response);
         require!(
             findings,
             P1,
-            expected == Some(answer),
-            "node {node_index} reported {answer:?}, but the final chain has {expected:?}"
+            expected == Some(response),
+            "node {node_index} reported {response:?}, but the final chain has {expected:?}"
         );
     }
 
@@ -62,9 +62,11 @@ pub(super) fn check_epochs(genesis: &Genesis, history: &History, findings: &mut 
         let message = format_args!("node {node_index}, receipt of position {position}: malformed");
         findings.add_violation(Promise::P2, message);
     }
-    let find_error = |answer| verify_receipt(chain_id, epochs, answer).err().map(|e| (answer, e));
-    for (answer, error) in history.receipts.par_iter().filter_map(find_error).collect::<Vec<_>>() {
-        let ReceiptAnswer { node_index, position, .. } = answer;
+    let find_error =
+        |response| verify_receipt(chain_id, epochs, response).err().map(|e| (response, e));
+    for (response, error) in history.receipts.par_iter().filter_map(find_error).collect::<Vec<_>>()
+    {
+        let ReceiptResponse { node_index, position, .. } = response;
         let message = format_args!("node {node_index}, receipt of position {position}: {error}");
         findings.add_violation(Promise::P2, message);
     }
@@ -73,7 +75,7 @@ pub(super) fn check_epochs(genesis: &Genesis, history: &History, findings: &mut 
 /// A handoff raises the protocol version by at most one, and a node without it stops serving.
 fn check_versions(history: &History, findings: &mut Findings) {
     for [previous, record] in history.epochs.array_windows() {
-        let (epoch, version) = (record.answer.epoch, record.protocol_version);
+        let (epoch, version) = (record.response.epoch, record.protocol_version);
         let previous = previous.protocol_version;
         require!(
             findings,
@@ -85,7 +87,7 @@ fn check_versions(history: &History, findings: &mut Findings) {
     let last_version = history.epochs.last().map(|record| record.protocol_version);
     let is_activated = |record: &&EpochRecord| Some(record.protocol_version) == last_version;
     let Some(first_record) = history.epochs.iter().find(is_activated) else { return };
-    let first_epoch = first_record.answer.epoch;
+    let first_epoch = first_record.response.epoch;
     // A barrier in the previous epoch's tail ends in the first epoch's initial state, which needs no
     // block of that epoch. No barrier is in the tail once a later transaction is acknowledged.
     let acknowledged = history.submissions.iter().filter(|submission| {
@@ -93,8 +95,9 @@ fn check_versions(history: &History, findings: &mut Findings) {
     });
     let tail_end_us = acknowledged.map(|submission| submission.finished_us).min();
     let is_outdated = |read: &&Read<_>| history.outdated_node_indices.contains(&read.node_index);
-    for Read { node_index, sent_us, answer, .. } in history.epoch_reads.iter().filter(is_outdated) {
-        let Some(EpochAnswer { epoch, .. }) = *answer else { continue };
+    for Read { node_index, sent_us, response, .. } in history.epoch_reads.iter().filter(is_outdated)
+    {
+        let Some(EpochResponse { epoch, .. }) = *response else { continue };
         require!(
             findings,
             P5,
@@ -113,7 +116,7 @@ fn build_set(record: &EpochRecord) -> Result<Arc<ValidatorSet>, ValidatorSetErro
 }
 
 fn build_key(chain_id: ChainId, record: &EpochRecord) -> EpochKey {
-    EpochKey { chain_id, epoch: record.answer.epoch, group_key: record.answer.group_key }
+    EpochKey { chain_id, epoch: record.response.epoch, group_key: record.response.group_key }
 }
 
 fn check_handoffs(genesis: &Genesis, history: &History, findings: &mut Findings) {
@@ -122,7 +125,7 @@ fn check_handoffs(genesis: &Genesis, history: &History, findings: &mut Findings)
     let mut handoffs = history.handoffs.iter();
     for pair in history.epochs.windows(2) {
         let (outgoing, incoming) = (&pair[0], &pair[1]);
-        let epoch = incoming.answer.epoch;
+        let epoch = incoming.response.epoch;
         let Some(SignedHandoff { statement, signature }) = handoffs.next() else {
             return findings
                 .add_violation(Promise::P3, format_args!("epoch {epoch} has no handoff"));
@@ -150,7 +153,7 @@ fn check_handoffs(genesis: &Genesis, history: &History, findings: &mut Findings)
             findings,
             P1,
             (statement.validator_set_hash, statement.group_key)
-                == (incoming.answer.validator_set_hash, incoming.answer.group_key),
+                == (incoming.response.validator_set_hash, incoming.response.group_key),
             "the handoff to epoch {epoch} names another set or key than the epoch"
         );
         let positions = outgoing.freeze_position.map(|freeze_position| {
@@ -177,7 +180,7 @@ fn verify_transcript(
     outgoing: &EpochRecord,
     incoming: &EpochRecord,
 ) -> anyhow::Result<()> {
-    let (epoch, transcript) = (incoming.answer.epoch, &incoming.transcript);
+    let (epoch, transcript) = (incoming.response.epoch, &incoming.transcript);
     let dealers = transcript.get_dealers();
     let sum_stake = |is_counted: &dyn Fn(u16) -> bool| -> u128 {
         let members = outgoing.validators.iter().zip(0..).filter(|(_, index)| is_counted(*index));
@@ -190,7 +193,7 @@ fn verify_transcript(
         "the dealers of epoch {epoch} hold {dealer_stake} of {total_stake} stake, expected over half"
     );
     anyhow::ensure!(
-        transcript.get_group_key() == incoming.answer.group_key,
+        transcript.get_group_key() == incoming.response.group_key,
         "the group key of epoch {epoch} is not that of its transcript"
     );
     let (dealers, recipients) = (build_set(outgoing)?, build_set(incoming)?);
@@ -205,11 +208,11 @@ fn verify_transcript(
 fn verify_receipt(
     chain_id: ChainId,
     epochs: &[EpochRecord],
-    answer: &ReceiptAnswer,
+    response: &ReceiptResponse,
 ) -> anyhow::Result<()> {
     let Receipt { entry, proof, checkpoint: signed @ SignedCheckpoint { checkpoint, .. } } =
-        &answer.receipt;
-    anyhow::ensure!(entry.position == answer.position, "it proves position {}", entry.position);
+        &response.receipt;
+    anyhow::ensure!(entry.position == response.position, "it proves position {}", entry.position);
     let leaf_hash = entry.compute_leaf_hash();
     let root = compute_proof_root(leaf_hash, entry.position.0, checkpoint.log_size, proof);
     anyhow::ensure!(root == Some(checkpoint.log_root), "the inclusion proof is invalid");

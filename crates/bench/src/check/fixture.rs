@@ -112,9 +112,9 @@ impl Fixture {
     }
 
     /// Entry `n` is scheduled at `100 n` microseconds and acknowledged 10 later.
-    fn build_read<T>(&self, answer: T) -> Read<T> {
+    fn build_read<T>(&self, response: T) -> Read<T> {
         let sent_us = self.log.len() as u64 * 100 - 50 * u64::from(!self.log.is_empty());
-        Read { node_index: 0, sent_us, received_us: sent_us + 5, answer: Some(answer) }
+        Read { node_index: 0, sent_us, received_us: sent_us + 5, response: Some(response) }
     }
 
     fn start_epoch(&mut self, session: &KeySession, anchor_hash: Hash) {
@@ -138,11 +138,11 @@ impl Fixture {
             let signature = self.sign_message(previous_index, &statement.encode_message());
             self.history.handoffs.push(SignedHandoff { statement, signature });
         }
-        let answer = EpochAnswer { epoch, validator_set_hash, group_key };
-        self.history.epoch_reads.push(self.build_read(answer));
-        self.history.past_epochs.push(PastEpochAnswer { node_index: 1, answer });
+        let response = EpochResponse { epoch, validator_set_hash, group_key };
+        self.history.epoch_reads.push(self.build_read(response));
+        self.history.past_epochs.push(PastEpochResponse { node_index: 1, response });
         self.history.epochs.push(EpochRecord {
-            answer,
+            response,
             protocol_version: handoff_types::ProtocolVersion::V5,
             validators: session.recipients.get_members().to_vec(),
             start_position: Position(log_size),
@@ -187,8 +187,9 @@ impl Fixture {
             self.log.push(entry);
         }
         let log_size = self.log.len() as u64;
-        let answer = BalanceAnswer { account, balance: Amount((log_size / 2).into()), log_size };
-        self.history.balance_reads.push(self.build_read(answer));
+        let response =
+            BalanceResponse { account, balance: Amount((log_size / 2).into()), log_size };
+        self.history.balance_reads.push(self.build_read(response));
     }
 
     fn add_receipt(&mut self) {
@@ -208,7 +209,11 @@ impl Fixture {
             proof: vec![self.log[1].compute_leaf_hash()],
             checkpoint: SignedCheckpoint { checkpoint, signature },
         };
-        self.history.receipts.push(ReceiptAnswer { node_index: 0, position: Position(0), receipt });
+        self.history.receipts.push(ReceiptResponse {
+            node_index: 0,
+            position: Position(0),
+            receipt,
+        });
     }
 
     /// Changes an entry's outcome and its acknowledgement alike.

@@ -12,7 +12,7 @@ use handoff_types::{
 use rayon::prelude::*;
 
 use super::{Findings, ModelBalances, Promise, require};
-use crate::history::{BalanceAnswer, History, ReceiptAnswer};
+use crate::history::{BalanceResponse, History, ReceiptResponse};
 
 const MIN_HASHES_PER_TASK: usize = 125;
 
@@ -55,8 +55,8 @@ pub(super) struct LogChecker<'a> {
     id_suffixes: Vec<u128>,
     unsigned_ids: HashSet<TransactionId>,
     acknowledgements: Claims<&'a Submission>,
-    receipts: Claims<&'a ReceiptAnswer>,
-    balance_reads: Claims<(usize, &'a BalanceAnswer)>,
+    receipts: Claims<&'a ReceiptResponse>,
+    balance_reads: Claims<(usize, &'a BalanceResponse)>,
     signed_roots: Claims<&'a Hash>,
     served_leaves: Claims<&'a Hash>,
 }
@@ -66,8 +66,10 @@ impl<'a> LogChecker<'a> {
         let History { submissions, receipts, balance_reads, handoffs, .. } = history;
         let unsigned = submissions.iter().filter(|s| s.kind == SubmissionKind::BadSignature);
         let statements = handoffs.iter().map(|handoff| &handoff.statement);
-        let signed =
-            receipts.iter().map(|answer| &answer.receipt.checkpoint).chain(&history.checkpoints);
+        let signed = receipts
+            .iter()
+            .map(|response| &response.receipt.checkpoint)
+            .chain(&history.checkpoints);
         let checkpoints = signed.chain(&history.page_checkpoints).map(|signed| &signed.checkpoint);
         let stakes = genesis.spec.validators.iter().map(|validator| u128::from(validator.stake.0));
         let supply = balances.sum_opening_balances() + stakes.sum::<u128>();
@@ -85,9 +87,11 @@ impl<'a> LogChecker<'a> {
                     .iter()
                     .filter_map(|s| Some((s.acknowledgement.as_ref()?.position.0, s))),
             ),
-            receipts: Claims::new(receipts.iter().map(|answer| (answer.position.0, answer))),
+            receipts: Claims::new(receipts.iter().map(|response| (response.position.0, response))),
             balance_reads: Claims::new(balance_reads.iter().filter_map(|read| {
-                read.answer.as_ref().map(|answer| (answer.log_size, (read.node_index, answer)))
+                read.response
+                    .as_ref()
+                    .map(|response| (response.log_size, (read.node_index, response)))
             })),
             served_leaves: Claims::new(
                 history.served_leaves.iter().map(|(position, hash)| (*position, hash)),
@@ -139,7 +143,7 @@ impl<'a> LogChecker<'a> {
                 "a client recorded {submission:?}, but the final log has {id} with {actual:?}"
             );
         }
-        while let Some(ReceiptAnswer { node_index, receipt, .. }) =
+        while let Some(ReceiptResponse { node_index, receipt, .. }) =
             self.receipts.take_claim(position)
         {
             require!(
@@ -246,14 +250,14 @@ impl<'a> LogChecker<'a> {
                 "a group key signed root {signed} for {size} entries, but the final log has {actual}"
             );
         }
-        while let Some((node_index, answer)) = self.balance_reads.take_claim(size) {
-            let BalanceAnswer { account, balance, .. } = answer;
+        while let Some((node_index, response)) = self.balance_reads.take_claim(size) {
+            let BalanceResponse { account, balance, .. } = response;
             let expected = self.balances.find_balance(account).unwrap_or_default();
             require!(
                 findings,
                 P5,
                 balance.0 == expected || self.owners.contains(account),
-                "node {node_index} answered balance {balance} for {account} at log size {size}, \
+                "node {node_index} responded with balance {balance} for {account} at log size {size}, \
                  expected {expected}"
             );
         }

@@ -37,7 +37,7 @@ pub enum Promise {
     P3,
     /// Stake changes take effect in the epoch that the freeze position determines.
     P4,
-    /// No answer is stale.
+    /// No response is stale.
     P5,
 }
 
@@ -102,8 +102,8 @@ impl<'a> Checker<'a> {
     pub fn new(genesis: &'a Genesis, balances: ModelBalances, history: &'a History) -> Self {
         let mut findings = Findings::default();
         epochs::check_epochs(genesis, history, &mut findings);
-        for answer in &history.wrong_answers {
-            findings.add_violation(Promise::P5, format_args!("{answer}"));
+        for response in &history.wrong_responses {
+            findings.add_violation(Promise::P5, format_args!("{response}"));
         }
         freshness::check_freshness(history, &mut findings);
         Self {

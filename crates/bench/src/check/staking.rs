@@ -77,15 +77,16 @@ impl<'a> StakingChecker<'a> {
                 self.members.retain(|account, _| !self.departing_accounts.remove(account));
                 frozen_members
             });
-            let Some(incoming) = later.first().filter(|it| it.start_position.0 <= log_size) else {
+            let Some(incoming) = later.first().filter(|record| record.start_position.0 <= log_size)
+            else {
                 return;
             };
             let actual: BTreeMap<_, _> =
                 incoming.validators.iter().map(|member| (&member.account, member)).collect();
             let accounts = expected.keys().chain(actual.keys().copied());
             let get_pair = |account| (actual.get(account).copied(), expected.get(account));
-            if let Some((actual, expected)) = accounts.map(get_pair).find(|it| it.0 != it.1) {
-                let epoch = incoming.answer.epoch;
+            if let Some((actual, expected)) = accounts.map(get_pair).find(|pair| pair.0 != pair.1) {
+                let epoch = incoming.response.epoch;
                 let message = format_args!(
                     "epoch {epoch} has {actual:?}, but the changes before its freeze give {expected:?}"
                 );
@@ -96,7 +97,7 @@ impl<'a> StakingChecker<'a> {
     }
 
     fn suspend_members(&mut self, record: &EpochRecord, findings: &mut Findings) {
-        let epoch = record.answer.epoch;
+        let epoch = record.response.epoch;
         let pending_set = PendingSet {
             members: &self.members,
             changed_accounts: &self.changed_accounts,
@@ -308,7 +309,8 @@ impl<'a> StakingChecker<'a> {
                 Rejection::StakeBelowMeanShare,
                 Action::Join { stake, .. } | Action::SetStake { stake },
             ) => find_epoch(self.epochs, entry.epoch).is_some_and(|record| {
-                let total: u128 = record.validators.iter().map(|it| u128::from(it.stake.0)).sum();
+                let total: u128 =
+                    record.validators.iter().map(|member| u128::from(member.stake.0)).sum();
                 u128::from(stake.0) * 100 * (record.validators.len() as u128) < total
             }),
             (Rejection::JoinNotApproved, Action::Join { stake, .. }) => {
@@ -544,9 +546,11 @@ impl<'a> StakingChecker<'a> {
         accounts: &[AccountId],
     ) -> Option<()> {
         let mut statements = self.handoffs.iter().map(|handoff| &handoff.statement);
-        let is_too_late = statements.any(|it| it.epoch == epoch && it.log_size <= entry.position.0);
+        let is_too_late = statements
+            .any(|statement| statement.epoch == epoch && statement.log_size <= entry.position.0);
         let frozen_members = self.frozen_members.as_mut()?;
-        let dropped: Vec<_> = accounts.iter().filter_map(|it| frozen_members.remove(it)).collect();
+        let dropped: Vec<_> =
+            accounts.iter().filter_map(|account| frozen_members.remove(account)).collect();
         for member in &dropped {
             self.members.remove(&self.governance.get_owner(epoch, member.account));
         }

@@ -25,7 +25,7 @@ pub(super) fn find_suspension_error(
     let accounts = Some(&record.suspended_validators).filter(|accounts| !accounts.is_empty())?;
     let (epoch_count, min_count) = (parameters.max_inactive_epochs, parameters.min_validators);
     if !record.protocol_version.has_feature(Feature::Suspension)
-        || !(1..=record.answer.epoch.0 + 1).contains(&epoch_count.into())
+        || !(1..=record.response.epoch.0 + 1).contains(&epoch_count.into())
     {
         let version = record.protocol_version;
         return Some(format!("max_inactive_epochs is {epoch_count}, under version {version}"));

@@ -43,14 +43,16 @@ fn suspension_without_the_parameter_violates_p4() {
 #[test]
 fn second_key_or_set_for_an_epoch_violates_p1() {
     assert_violation(P1, "node 0 reported", |f| {
-        f.history.epoch_reads[1].answer.as_mut().unwrap().group_key.0[9] ^= 1;
+        f.history.epoch_reads[1].response.as_mut().unwrap().group_key.0[9] ^= 1;
     });
     assert_violation(P1, "node 1 reported", |f| {
-        f.history.past_epochs[2].answer.validator_set_hash.0[0] ^= 1;
+        f.history.past_epochs[2].response.validator_set_hash.0[0] ^= 1;
     });
     assert_violation(P1, "do not hash", |f| f.history.epochs[1].validators[3].stake.0 += 1);
-    assert_violation(P1, "not the genesis", |f| f.history.epochs[0].answer.group_key.0[9] ^= 1);
-    assert_violation(P1, "another set or key", |f| f.history.epochs[2].answer.group_key.0[9] ^= 1);
+    assert_violation(P1, "not the genesis", |f| f.history.epochs[0].response.group_key.0[9] ^= 1);
+    assert_violation(P1, "another set or key", |f| {
+        f.history.epochs[2].response.group_key.0[9] ^= 1
+    });
 }
 
 #[test]
@@ -79,7 +81,7 @@ fn wrong_page_or_status_is_a_violation() {
         signed.checkpoint.timestamp_ms += 1;
         fixture.history.page_checkpoints.push(signed);
     });
-    assert_violation(P5, "node 2", |fixture| fixture.history.wrong_answers.push("node 2".into()));
+    assert_violation(P5, "node 2", |fixture| fixture.history.wrong_responses.push("node 2".into()));
 }
 
 #[test]
@@ -167,10 +169,10 @@ fn only_an_unjustified_rejection_violates_p4() {
 
 #[test]
 fn stale_epoch_or_balance_violates_p5() {
-    assert_violation(P5, "answered epoch 1", |f| f.history.epoch_reads[1].sent_us = 5000);
+    assert_violation(P5, "responded with epoch 1", |f| f.history.epoch_reads[1].sent_us = 5000);
     assert_violation(P5, "at log size 2 to", |f| f.history.balance_reads[0].sent_us = 211);
-    assert_violation(P5, "answered balance 1", |f| {
-        f.history.balance_reads[1].answer.as_mut().unwrap().balance = Amount(1);
+    assert_violation(P5, "responded with balance 1", |f| {
+        f.history.balance_reads[1].response.as_mut().unwrap().balance = Amount(1);
     });
 }
 

@@ -56,7 +56,7 @@ pub struct FaultReport {
     pub end_time_ms: Option<f64>,
     /// The processes that were stopped, or the messages and clock readings that were altered.
     pub effect_count: u64,
-    /// For each node, from the fault's end to its first answer about the current epoch.
+    /// For each node, from the fault's end to its first response about the current epoch.
     pub time_to_serve_ms: Vec<Option<f64>>,
     pub max_time_to_serve_ms: Option<f64>,
     /// Each time for which one of its nodes led while the fault lasted.
@@ -75,7 +75,7 @@ impl FaultReport {
         for leader in leaders {
             let duration_ms =
                 (leader.time_ms + leader.duration_ms).min(end_ms) - leader.time_ms.max(start_ms);
-            let is_faulty = self.targets.iter().any(|it| it.node.account == leader.account);
+            let is_faulty = self.targets.iter().any(|target| target.node.account == leader.account);
             if is_faulty && duration_ms > 0.0 {
                 consecutive_ms += duration_ms;
                 self.lead_durations_ms.push(duration_ms);

@@ -40,7 +40,7 @@ pub trait Admission {
 /// What a transaction that pays a fee may take from its sender's balance.
 #[derive(Clone, Copy, Debug)]
 pub struct Spending {
-    /// It includes the fee.
+    /// `max_debit` includes the fee.
     pub max_debit: Amount,
     /// If earlier transactions debit more than this, the sender cannot pay the fee.
     pub balance_after_fee: Amount,

@@ -113,7 +113,7 @@ impl PayloadActor {
         }
     }
 
-    /// Its `wall_ms` is network time, by which transactions expire.
+    /// The result's `wall_ms` is network time, by which transactions expire.
     fn get_time(&self, host: &dyn Host) -> Time {
         host.get_network_time(self.view.clock_offset_ms)
     }

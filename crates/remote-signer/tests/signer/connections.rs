@@ -125,13 +125,15 @@ fn two_nodes_that_race_for_conflicting_votes_get_one_signature_in_each_round() {
         assert_ne!(are_signed[0], are_signed[1], "round {index}");
         parent = Some(headers[usize::from(are_signed[1])].clone());
     }
-    assert_eq!(clients.iter().map(|it| it.get_status().refusal_count).sum::<u64>(), 20);
+    assert_eq!(clients.iter().map(|client| client.get_status().refusal_count).sum::<u64>(), 20);
 
     drop(server);
     let header = fixture.build_header(parent.as_ref(), build_round(1, 20), 1);
     let outcome = request_vote(&clients[0], fixture.build_prepare(&[&header], None));
     assert!(matches!(outcome, VoteOutcome::NotSigned));
-    wait_until(|| clients[0].get_status().fault.is_some_and(|it| it.contains("no connection")));
+    wait_until(|| {
+        clients[0].get_status().fault.is_some_and(|fault| fault.contains("no connection"))
+    });
 }
 
 #[test]
@@ -142,7 +144,7 @@ fn a_signer_catches_up_on_more_handoffs_than_one_request_holds() {
         let next_key = fixture.create_key(epoch, fixture.validators.clone(), epoch);
         let previous_hash = handoffs
             .last()
-            .map_or(fixture.genesis.compute_hash(), |it| it.statement.compute_hash());
+            .map_or(fixture.genesis.compute_hash(), |handoff| handoff.statement.compute_hash());
         let statement = fixture.build_statement(&next_key, previous_hash);
         handoffs
             .push(fixture.sign_handoff(key.as_ref().unwrap_or(&fixture.genesis_key), statement));
@@ -160,7 +162,8 @@ fn a_signer_catches_up_on_more_handoffs_than_one_request_holds() {
     client.follow_state(&state, &state.lineage);
     let credentials = build_credentials(&fixture, 1);
     wait_until(|| {
-        fetch_status(&address, &credentials).is_ok_and(|it| it.started_epochs == [Epoch(70)])
+        fetch_status(&address, &credentials)
+            .is_ok_and(|status| status.started_epochs == [Epoch(70)])
     });
 }
 
@@ -212,7 +215,7 @@ fn a_disjoint_range_a_reflected_role_and_an_oversized_frame_end_only_their_conne
         for frame in [&oversized, &malformed] {
             assert_eq!(send_bytes(newest, false, frame).await.len(), hello_bytes);
         }
-        // The signer answers an unknown request, and closes the connection once it is idle.
+        // The signer responds to an unknown request, and closes the connection once it is idle.
         let reply = send_bytes(newest, false, &encode(&vec![0xff_u8; 20])).await;
         assert!(String::from_utf8_lossy(&reply).contains("of a later protocol version"));
     });
@@ -222,7 +225,7 @@ fn a_disjoint_range_a_reflected_role_and_an_oversized_frame_end_only_their_conne
 #[test]
 fn only_a_signature_ends_the_fault_of_a_vote_that_timed_out() {
     let fixture = Fixture::new();
-    // This signer answers only inside `serve_until`.
+    // This signer responds only inside `serve_until`.
     let server = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let serve_until = |is_satisfied: &dyn Fn() -> bool| {
         wait_until(|| {

@@ -29,7 +29,7 @@ fn a_node_five_epochs_behind_survives_a_silent_peer_a_restart_and_another_handof
     simulation.send_read(3);
     simulation.run_until(TIMEOUT, |_| first_peer.borrow().is_some())?;
     simulation.run_for(Duration::from_millis(400))?;
-    assert_eq!(simulation.count_answered_reads(3), 0);
+    assert_eq!(simulation.count_served_reads(3), 0);
     simulation.inject_fault(&[3], Fault::PowerLoss, INDEFINITELY)?;
     wait_for_phase(&mut simulation, 5, Stage::KeyCommitted)?;
     simulation.start_node(3)?;
@@ -109,13 +109,13 @@ fn isolated_and_suspended_nodes_serve_no_read_from_the_old_epoch() -> Outcome {
         simulation.inject_fault(nodes, fault, INDEFINITELY)?;
         wait_for_handoffs(&mut simulation, 1)?;
         simulation.inject_fault(nodes, Fault::NetworkTimeSkew { skew_ms: -3000 }, INDEFINITELY)?;
-        let served_count = simulation.count_answered_reads(6);
+        let served_count = simulation.count_served_reads(6);
         simulation.send_read(6);
         simulation.run_for(SECOND)?;
-        assert_eq!(simulation.count_answered_reads(6), served_count);
+        assert_eq!(simulation.count_served_reads(6), served_count);
         simulation.heal_faults()?;
         simulation
-            .run_until(TIMEOUT, |simulation| simulation.count_answered_reads(6) > served_count)?;
+            .run_until(TIMEOUT, |simulation| simulation.count_served_reads(6) > served_count)?;
     }
     simulation.finish().map(drop)
 }

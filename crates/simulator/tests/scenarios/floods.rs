@@ -31,7 +31,7 @@ fn run_flood(
     if let Some(flood) = flood {
         let source = match is_from_validator {
             true => FloodSource::Node((leader + 3) % 4),
-            false => FloodSource::Strangers,
+            false => FloodSource::UnstakedPeers,
         };
         let fault = Fault::Flood { flood, source, interval: VOLLEY_INTERVAL };
         simulation.inject_fault(&victims, fault, FLOOD_SECONDS * SECOND)?;

@@ -258,7 +258,7 @@ fn check_future_round_ancestors(block_count: u64) -> Outcome {
         "in 180 s after {sent_bytes} bytes: {committed_count} of {} transfers, {} reads, \
          {} handoffs, {timeout_count} timeouts",
         ids.len(),
-        simulation.count_answered_reads(HONEST_NODE),
+        simulation.count_served_reads(HONEST_NODE),
         get_phase(&simulation).0 - initial_epoch,
     );
     // A restart of the honest nodes clears their block trees.
@@ -305,7 +305,7 @@ fn a_fetched_handover_does_not_give_a_leader_the_next_term() -> Outcome {
         simulation.get_time() - started_at,
         get_term(simulation, HONEST_NODE).0 - initial_term.0,
         ids.len(),
-        simulation.count_answered_reads(HONEST_NODE),
+        simulation.count_served_reads(HONEST_NODE),
         get_phase(simulation).0 - initial_epoch,
         count_timeouts(simulation) - initial_timeouts,
         simulation.find_leader(),

@@ -161,7 +161,7 @@ fn measure_read_outage_s(origin: usize) -> usize {
     for elapsed_s in 1..=30 {
         simulation.send_read(SLOW_OBSERVER);
         simulation.run_for(SECOND).unwrap();
-        if simulation.count_answered_reads(SLOW_OBSERVER) + 2 < elapsed_s {
+        if simulation.count_served_reads(SLOW_OBSERVER) + 2 < elapsed_s {
             outage_s = elapsed_s;
         }
     }

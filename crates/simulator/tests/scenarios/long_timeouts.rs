@@ -37,7 +37,7 @@ fn reads_are_served_with_any_valid_block_interval() {
         let read_id = simulation.send_read(0).unwrap();
         simulation.run_for(3 * SECOND).unwrap();
         assert!(
-            simulation.count_answered_reads(0) as u64 > read_id,
+            simulation.count_served_reads(0) as u64 > read_id,
             "a read exceeds the API's barrier timeout of 3 s"
         );
     }

@@ -111,7 +111,7 @@ fn the_disk_covers_each_vote_and_each_timeout_when_it_is_sent() -> Outcome {
 
 /// The node learns that a barrier has committed only after later reads have begun.
 #[test]
-fn a_lagging_node_answers_each_read_after_its_own_barrier() -> Outcome {
+fn a_lagging_node_serves_each_read_after_its_own_barrier() -> Outcome {
     let mut simulation = start_settled_network(4)?;
     let node = get_follower(&simulation);
     simulation.set_filter(move |packet| match packet.recipient == node {
@@ -123,7 +123,7 @@ fn a_lagging_node_answers_each_read_after_its_own_barrier() -> Outcome {
         last_read_id = simulation.send_read(node).unwrap() as usize;
         simulation.run_for(SECOND / 100)?;
     }
-    simulation.run_until(TIMEOUT, |simulation| simulation.count_answered_reads(node) > last_read_id)
+    simulation.run_until(TIMEOUT, |simulation| simulation.count_served_reads(node) > last_read_id)
 }
 
 /// Every block has a stake change, and so does the one that freezes the set.

@@ -52,8 +52,8 @@ impl Audit {
 
     /// An archive that is busy with audits responds to all nodes too late to permit pruning, so the
     /// queries shrink faster than they grow.
-    pub fn record_round(&mut self, is_answered: bool) {
-        self.halving_count = match is_answered {
+    pub fn record_round(&mut self, has_response: bool) {
+        self.halving_count = match has_response {
             true => self.halving_count.saturating_sub(1),
             false => (self.halving_count + 4).min(MAX_HALVINGS),
         };
@@ -99,8 +99,8 @@ mod tests {
     #[test]
     fn late_responses_shorten_the_queries_until_the_archives_keep_up() {
         let mut audit = Audit::default();
-        let lengths = [true, false, false, false, true, true].map(|is_answered| {
-            audit.record_round(is_answered);
+        let lengths = [true, false, false, false, true, true].map(|has_response| {
+            audit.record_round(has_response);
             audit.select_positions(0..1 << 30).end
         });
         assert_eq!(lengths, [131_072, 8192, 512, 128, 256, 512]);

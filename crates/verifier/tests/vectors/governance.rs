@@ -41,7 +41,8 @@ pub fn generate_governance(mut genesis: Genesis) -> GovernanceVectors {
         .map(|vector| serde_json::from_value(vector["entry"].clone()).expect("it is an entry"))
         .collect();
     let mut actions = log.into_iter().map(|entry| entry.transaction.body.action);
-    let join = actions.find(|it| matches!(it, Action::Join { .. })).expect("the log has a join");
+    let join =
+        actions.find(|action| matches!(action, Action::Join { .. })).expect("the log has a join");
     let results = [
         (Action::Withdraw { epoch: Epoch(1) }, Outcome::StakeChanged { effective_epoch }),
         (Action::SetOwner { owner: account }, Outcome::Rejected(Rejection::OwnerInUse)),

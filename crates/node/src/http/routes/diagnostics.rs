@@ -42,7 +42,8 @@ impl Milestones {
 impl Api {
     fn get_milestones(&self, replica: &ReplicaStatus) -> Milestones {
         let (latest, view) = (&self.node.latest, &replica.view);
-        let checkpoint_epoch = latest.checkpoint.borrow().as_ref().map(|it| it.checkpoint.epoch);
+        let checkpoint_epoch =
+            latest.checkpoint.borrow().as_ref().map(|signed| signed.checkpoint.epoch);
         let is_next_validator = view.get_next_validators().is_some_and(|next| {
             latest.identities.borrow().iter().any(|identity| next.find_identity(identity).is_some())
         });
@@ -54,7 +55,7 @@ impl Api {
             leader: replica
                 .leader
                 .and_then(|index| members.get(usize::from(index)))
-                .map(|it| it.account),
+                .map(|member| member.account),
             checkpoint_epoch,
             recovery: match replica.recovery {
                 RecoveryState::AwaitingNonceOrQuorum => Recovery::AwaitingNonceOrQuorum,
@@ -107,7 +108,8 @@ impl Api {
         let mut sync = latest.sync_status.borrow().clone();
         sync.is_safe_to_remove &= milestones.has_retired
             && Some(self.node.get_time().monotonic) < sync.removal_expires_at;
-        let checkpoint_height = latest.checkpoint.borrow().as_ref().map(|it| it.checkpoint.height);
+        let checkpoint_height =
+            latest.checkpoint.borrow().as_ref().map(|signed| signed.checkpoint.height);
         let dkg = latest.dkg_status.borrow().clone();
         let diagnosis = latest.diagnosis.borrow().clone();
         Ok(Status {

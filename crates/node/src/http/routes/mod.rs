@@ -53,7 +53,7 @@ fn complete_document(document: &mut utoipa::openapi::OpenApi) {
     let min_position = ParameterBuilder::new()
         .name("min_position")
         .parameter_in(ParameterIn::Query)
-        .description(Some("Answer only once this node's log has the entry at this position."))
+        .description(Some("Respond only once this node's log has the entry at this position."))
         .schema(Some(u64::schema()))
         .build();
     for (path, item) in &mut document.paths.paths {

@@ -67,7 +67,7 @@ const REQUEST_TIMEOUT_MS = 4000;
 export async function fetchReading(path, previous) {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const response = await fetch(path, { signal }).catch(() => undefined);
-  if (!response) return { ...previous, error: "the node does not answer" };
+  if (!response) return { ...previous, error: "the node does not respond" };
   const body = await response.json().catch(() => undefined);
   const sentAtMs = Date.parse(response.headers.get("date") ?? "") || Date.now();
   if (response.ok && body) return { value: body, receivedAt: performance.now(), sentAtMs };

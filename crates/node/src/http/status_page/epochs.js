@@ -52,7 +52,7 @@ function splitPhase(className, fromMs, toMs, stops) {
 /** @param {View} view */
 export function renderTimeline({ status, latestEpochs: epochs, records, nowMs, isLive }) {
   const times = epochs.map(([, { value }]) => value && getEpochTimes(value, nowMs));
-  const durationsMs = times.map((it) => (it ? it.endMs - it.startMs : 0));
+  const durationsMs = times.map((time) => (time ? time.endMs - time.startMs : 0));
   const scaleMs = Math.max(status.epoch_duration_ms, ...durationsMs);
   const rows = epochs.map(([number, { value: epoch, error }], index) => {
     const link = createEpochLink(number, `Epoch ${number}`);
@@ -96,7 +96,9 @@ export function renderTimeline({ status, latestEpochs: epochs, records, nowMs, i
 /** @type {(view: View, epoch: Epoch) => HTMLElement} */
 function createMemberTable({ status, isReachable, profiles }, epoch) {
   const hasStates = isReachable && epoch.epoch === status.local_epoch;
-  const reasons = new Map(status.missing_validators.map((it) => [it.account, it.reason]));
+  const reasons = new Map(
+    status.missing_validators.map((missing) => [missing.account, missing.reason]),
+  );
   const validators = epoch.validators.toSorted((a, b) => Number(BigInt(b.stake) - BigInt(a.stake)));
   const rows = validators.map(({ account, stake, address }) => {
     const reason = reasons.get(account);

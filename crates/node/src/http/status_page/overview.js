@@ -49,7 +49,10 @@ function selectBadge({ value: status, error }) {
 /** @param {Status} status */
 function listWarnings({ warnings, not_ready_reason: reason, clock_fault: clockFault }) {
   const causes = new Set([...(reason?.split("; ") ?? []), clockFault ?? ""]);
-  const messages = [...warnings, ...[...causes].filter((it) => it && !warnings.includes(it))];
+  const messages = [
+    ...warnings,
+    ...[...causes].filter((cause) => cause && !warnings.includes(cause)),
+  ];
   return messages.map((message) => createElement("p", "", formatSentence(message)));
 }
 

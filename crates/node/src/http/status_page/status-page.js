@@ -55,7 +55,7 @@ function renderPage() {
       number,
       epochReadings.get(number) ?? { error },
     ]);
-  // Without an answer the page knows nothing about the present, so it keeps the last state.
+  // Without a response the page knows nothing about the present, so it keeps the last state.
   const isLive = status.is_ready || sentAtMs - status.timestamp_ms < MAX_LIVE_BLOCK_AGE_MS;
   /** @type {View} */
   const view = {
