@@ -85,7 +85,7 @@ pub struct Timeout {
     pub term: Term,
     pub certificates: Certificates,
     pub signature: ConsensusSignature,
-    /// It makes each recipient sign a timeout too.
+    /// `cause` makes each recipient sign a timeout too.
     pub cause: ComplaintCertificate,
 }
 

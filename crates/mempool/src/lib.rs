@@ -261,26 +261,26 @@ impl Mempool {
         conditions: Conditions,
     ) -> Option<FullQueue> {
         let decision =
-            self.stream.check_batch_room(&transactions, self.max_pending_count, conditions);
-        let has_room = decision.as_ref().map(Result::is_ok);
-        if has_room != Some(false) {
+            self.stream.check_batch_capacity(&transactions, self.max_pending_count, conditions);
+        let has_capacity = decision.as_ref().map(Result::is_ok);
+        if has_capacity != Some(false) {
             prefetch_validity(conditions.state, transactions.iter());
         }
         for transaction in transactions {
-            self.admit_transaction(self.next_sequence, transaction, false, has_room, conditions);
+            self.admit_transaction(self.next_sequence, transaction, false, has_capacity, conditions);
             self.next_sequence += 1;
         }
         decision?.err()
     }
 
     /// `follows_barrier` says whether a barrier that was sampled after the submission has committed.
-    /// `has_batch_room` is the decision of [`stream::Stream::check_batch_room`].
+    /// `has_batch_capacity` is the decision of [`stream::Stream::check_batch_capacity`].
     fn admit_transaction(
         &mut self,
         sequence: u64,
         transaction: VerifiedTransaction,
         follows_barrier: bool,
-        has_batch_room: Option<bool>,
+        has_batch_capacity: Option<bool>,
         conditions: Conditions,
     ) {
         let Conditions { state, is_current, max_expiry_ms, .. } = conditions;
@@ -309,7 +309,7 @@ impl Mempool {
             _ if is_too_late => Err(Resolution::ExpiryTooFar),
             (Err(resolution), _) => Err(resolution),
             (Ok(()), item) => {
-                self.stream.submit_item(item, self.max_pending_count, has_batch_room, conditions)
+                self.stream.submit_item(item, self.max_pending_count, has_batch_capacity, conditions)
             }
         };
         self.admissions.push(Admission { sequence, id, result });

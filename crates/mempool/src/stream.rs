@@ -49,7 +49,7 @@ struct Entry {
     orphan_count: u8,
     /// The [`Stream::state_number`] at which a transfer was admitted, and needs no further check.
     valid_state_number: Option<u32>,
-    /// Its part of its sender's entry in [`Stream::reserved_amounts`].
+    /// The transaction's part of its sender's entry in [`Stream::reserved_amounts`].
     reserved_amount: u128,
     /// Once its sender's logged debits exceed this, the balance at its last send does not cover its fee.
     debit_limit: Option<DebitSum>,
@@ -208,7 +208,7 @@ fn get_sender_key(item: &Item) -> Option<SenderKey> {
 
 pub(crate) struct Stream {
     tuning: FlowTuning,
-    /// Its order is random, so [`Stream::list_ids`] sorts the keys.
+    /// The map's order is random, so [`Stream::list_ids`] sorts the keys.
     entries: ItemTable<Entry>,
     /// The queues are indexed by [`Class`].
     queues: [ClassQueue; 4],
@@ -278,9 +278,9 @@ impl Stream {
         self.submitted_count / (2 * self.sender_counts.len().max(1))
     }
 
-    /// Checks that a queue of `max_count` transactions has room for all new transfers of a batch.
+    /// Checks that a queue of `max_count` transactions has capacity for all new transfers of a batch.
     /// Returns `None` if they are decided separately: there is only one, or they would never fit.
-    pub fn check_batch_room(
+    pub fn check_batch_capacity(
         &mut self,
         batch: &[VerifiedTransaction],
         max_count: usize,
@@ -291,8 +291,8 @@ impl Stream {
             self.queues[Class::Transfer as usize].is_backlogged(&self.tuning, conditions);
         let max_pending_count =
             if is_backlogged { self.submitted_count.min(shared_count) } else { shared_count };
-        let has_room = |count| self.submitted_count + count <= max_pending_count;
-        if has_room(batch.len()) {
+        let has_capacity = |count| self.submitted_count + count <= max_pending_count;
+        if has_capacity(batch.len()) {
             return Some(Ok(()));
         }
         let senders = Vec::from_iter(batch.iter().filter_map(|transaction| {
@@ -310,19 +310,19 @@ impl Stream {
             let counts = self.sender_counts.iter().filter(|((_, is_change), _)| !is_change);
             queue.sender_counts.extend(counts.map(|((sender, _), count)| (*sender, *count)));
         }
-        let is_admitted = has_room(senders.len())
+        let is_admitted = has_capacity(senders.len())
             || (self.submitted_count + senders.len() <= max_count
                 && queue.is_batch_light(senders.into_iter()));
         Some(if is_admitted { Ok(()) } else { Err(queue) })
     }
 
-    /// Adds a client's transaction, if there is room and its sender can pay the fee after its pending
+    /// Adds a client's transaction, if there is capacity and its sender can pay the fee after its pending
     /// transactions. Otherwise the transaction would occupy a block, and execution would skip it.
     pub fn submit_item(
         &mut self,
         item: Item,
         max_count: usize,
-        has_batch_room: Option<bool>,
+        has_batch_capacity: Option<bool>,
         conditions: Conditions,
     ) -> Result<(), Resolution> {
         // An expired change would otherwise block its sender until its subqueue has drained.
@@ -331,8 +331,8 @@ impl Stream {
                 self.evict_if_invalid(id, conditions.state, conditions.now);
             }
         }
-        match has_batch_room.filter(|_| item.get_class(false) == Class::Transfer) {
-            None => self.check_room(&item, max_count, conditions)?,
+        match has_batch_capacity.filter(|_| item.get_class(false) == Class::Transfer) {
+            None => self.check_capacity(&item, max_count, conditions)?,
             Some(false) if !self.contains(&item.get_id()) => return Err(Resolution::Overloaded),
             Some(_) => {}
         }
@@ -363,7 +363,7 @@ impl Stream {
     }
 
     /// Checks that a client's transaction fits a queue of `max_count` transactions.
-    fn check_room(
+    fn check_capacity(
         &mut self,
         item: &Item,
         max_count: usize,
@@ -377,7 +377,7 @@ impl Stream {
             || large_bytes >= max_bytes - max_bytes / RESERVE_DIVISOR;
         let is_within_share = match item.get_transaction() {
             Some(change) if class == Class::StakeChange => {
-                // Stake changes drain slowly, and must leave room for transfers and owners' actions.
+                // Stake changes drain slowly, and must leave capacity for transfers and owners' actions.
                 let class_limit = match change.body.action {
                     _ if conditions.state.predict_rejection(change) => max_count / 2,
                     Action::Join { .. } => max_count - max_count / 4,
@@ -391,8 +391,8 @@ impl Stream {
             }
             _ => !is_long || self.is_sender_light(item),
         };
-        let has_room = self.submitted_count < max_count && large_bytes < max_bytes;
-        if (has_room && is_within_share) || self.contains(&item.get_id()) {
+        let has_capacity = self.submitted_count < max_count && large_bytes < max_bytes;
+        if (has_capacity && is_within_share) || self.contains(&item.get_id()) {
             Ok(())
         } else if !is_long || 2 * self.count_for_sender(item) > self.submitted_count {
             Err(Resolution::SenderOverloaded)
@@ -688,7 +688,7 @@ impl Stream {
     }
 
     /// Returns whether a resend is due in the class at `index`, and its lateness. A late item whose
-    /// omission is justified is requeued instead, since its block may have had no room for a notice.
+    /// omission is justified is requeued instead, since its block may have had no capacity for a notice.
     fn assess_oldest(
         &mut self,
         index: usize,
@@ -736,7 +736,7 @@ impl Stream {
                 window.quota_byte_time *=
                     (MAX_STAKE_CHANGES_PER_BLOCK / MAX_KEY_PROOFS_PER_BLOCK) as u32;
             } else if index == Class::Large as usize {
-                // A block may have room for only one, so each counts as the smallest block.
+                // A block may have capacity for only one, so each counts as the smallest block.
                 window.min_quota_weight = self.tuning.min_block_bytes;
             }
             let (is_resend_due, lateness) = self.assess_oldest(index, bound, arrivals, conditions);

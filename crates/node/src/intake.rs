@@ -70,13 +70,13 @@ impl Intake {
         let queued_count = queued_count + self.reserved_count.fetch_add(length, Ordering::Relaxed);
         let reservation = Reservation { intake: self, count: length };
         let Some(queue) = self.find_full_queue(now) else { return Some(reservation) };
-        let has_room = |count| queued_count == 0 || queued_count + count <= queue.max_pending_count;
-        if has_room(length) {
+        let has_capacity = |count| queued_count == 0 || queued_count + count <= queue.max_pending_count;
+        if has_capacity(length) {
             return Some(reservation);
         }
         let senders = list_senders();
         // The payload actor decides a single transfer as it does outside a batch.
-        (senders.len() <= 1 || has_room(senders.len()) || queue.is_batch_light(senders.iter()))
+        (senders.len() <= 1 || has_capacity(senders.len()) || queue.is_batch_light(senders.iter()))
             .then_some(reservation)
     }
 }

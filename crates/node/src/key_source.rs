@@ -188,11 +188,11 @@ impl NodeLink for SignerHost {
         let node = self.node.upgrade()?;
         let status = node.latest.replica_status_copy.load_full()?;
         let validators = status.view.get_validators();
-        let is_heard =
+        let is_responsive =
             |identity| matches!(node.network.get_presence(&identity), Presence::Connected(_));
         Some(NodeProgress {
             has_peers: validators.get_members().len() == 1
-                || validators.iter_identities().any(is_heard),
+                || validators.iter_identities().any(is_responsive),
             generation_number: status.lineage.get_number(),
             height: status.head.height,
         })

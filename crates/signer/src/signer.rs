@@ -14,7 +14,7 @@ use handoff_types::{
 
 use crate::{OnlineKeys, RemoteVoter};
 
-/// A remote signer refused a request, or did not answer it. The request may be repeated.
+/// A remote signer refused a request, or did not handle it. The request may be repeated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NotSigned;
 

@@ -101,9 +101,9 @@ impl AccountSearch<'_> {
                 let entries = entries?;
                 let read_end = span.start + entries.len() as u64;
                 for entry in entries {
-                    let has_room = self.page.entries.len() < self.limit
+                    let has_capacity = self.page.entries.len() < self.limit
                         && self.page_bytes < MAX_ENTRY_PAGE_BYTES;
-                    if has_room && self.has_account(&entry) {
+                    if has_capacity && self.has_account(&entry) {
                         self.page.next_position = entry.position.next();
                         self.page_bytes += entry.count_application_bytes();
                         self.page.entries.push(entry);

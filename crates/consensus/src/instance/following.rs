@@ -17,7 +17,7 @@ pub enum Acceptance {
     Accepted(Hash),
     /// The proposal is from a standby, and counts once this node finds the leader silent.
     Claim,
-    /// Its proposer may lead once this node has caught up with the terms.
+    /// The block's proposer may lead once this node has caught up with the terms.
     Early,
     Ignored,
 }
@@ -59,14 +59,14 @@ impl Consensus {
         let is_new_term = self.view_change.enter_term(term);
         let timeout = self.core.get_certificates().timeout.clone();
         let Leadership { term: followed_term, timeout_count, .. } = self.leadership;
-        // A timeout certificate overrules the handovers whose blocks have no certificate.
+        // A timeout certificate supersedes the handovers whose blocks have no certificate.
         let is_superseded =
             (term == followed_term || is_new_term) && timeout_count == 0 && certified_term < term;
         if term >= followed_term || is_superseded {
             self.monitor.confirm_term();
         }
         if term <= followed_term && !is_superseded {
-            // The successor must not answer for another handover that its predecessor showed this node.
+            // The successor must not be responsible for another handover that its predecessor showed this node.
             if is_new_term && term == followed_term && !self.is_followed_handover_certified() {
                 self.succession.discard_handover(term);
                 self.start_term(term, 0, now);
@@ -141,7 +141,7 @@ impl Consensus {
         if self.leadership.follow_certified_leader(leader, header.round) {
             self.outbox.effects.push_back(Effect::BranchChanged);
         }
-        // A leader whose handover was overruled has already used the rounds that follow.
+        // A leader whose handover was superseded has already used the rounds that follow.
         let own_descendant = self.last_proposal.filter(|last| {
             let mut ancestors = self.core.tree.iter_ancestors(last.get_id());
             self.outbox.is_own(leader)

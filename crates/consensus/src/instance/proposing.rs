@@ -47,7 +47,7 @@ impl Consensus {
         })
     }
 
-    /// Returns `None` unless this node leads, has the blocks to extend and has room in its window.
+    /// Returns `None` unless this node leads, has the blocks to extend and has capacity in its window.
     pub fn get_proposal_slot(&self, safety: &SafetyRules) -> Option<ProposalSlot> {
         self.outbox.is_own(self.get_leader()).then(|| self.find_slot(safety)).flatten()
     }
@@ -56,7 +56,7 @@ impl Consensus {
     pub(super) fn find_slot(&self, safety: &SafetyRules) -> Option<ProposalSlot> {
         let (Leadership { term, tip, .. }, round) =
             (&self.leadership, self.leadership.get_next_round());
-        // A timeout certificate or another standby can overrule a branch of this node.
+        // A timeout certificate or another standby can supersede a branch of this node.
         if self.find_voting_record(safety)?.abandoned_term >= *term
             || self.inherited_term >= Some(*term)
             || self.last_proposal.is_some_and(|last| last.round >= round)
@@ -79,7 +79,7 @@ impl Consensus {
         let is_tail = self.core.boundary.is_some();
         let due_times = match is_tail || self.monitor.awaits_leader() {
             // An earlier candidate's timeout may be on its way, and two leaders would split the votes.
-            _ if tip.is_none() && !self.leadership.list_unheard_candidates().is_empty() => {
+            _ if tip.is_none() && !self.leadership.list_silent_candidates().is_empty() => {
                 let delay = self.condition.commit_round_trip + self.condition.get_load_allowance();
                 [self.monitor.term_started_at + delay; 3]
             }

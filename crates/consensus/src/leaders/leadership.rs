@@ -244,7 +244,7 @@ impl Leadership {
     }
 
     /// Lists the candidates that precede the expected leader, and that may yet prove to be running.
-    pub fn list_unheard_candidates(&self) -> Vec<ValidatorIndex> {
+    pub fn list_silent_candidates(&self) -> Vec<ValidatorIndex> {
         let mut candidates = self.list_running_candidates();
         candidates.pop();
         candidates.retain(|index| Some(*index) != self.timed_out_leader);

@@ -43,7 +43,7 @@ pub(crate) struct Succession {
     /// How long this node leads the term. It is measured once for each schedule.
     own_term_duration: Option<Duration>,
     /// The candidates that recent handovers passed over, each with its term and the end of its time
-    /// to answer.
+    /// to respond.
     skipped: Vec<(ValidatorIndex, Term, Duration)>,
     /// A further handover does not clear the complaint about an improper one before this time.
     pub disputed_until: Duration,
@@ -200,15 +200,15 @@ impl Succession {
         let probing_since = *self.probing_since.get_or_insert(now);
         let candidates = view.schedule.list_candidates(view.round.get_term().next(), 0);
         let max_age = condition.tuning.ping_interval + condition.get_stage_timeout();
-        let get_heard_time =
+        let get_last_message_time =
             |index: ValidatorIndex| health[index].active_at.max(health[index].answered_at);
         // The candidate finds itself slow from half of this delay, so its pongs cause no dispute.
         let is_fast =
             |index: ValidatorIndex| health[index].vote_delay / 2 <= condition.max_vote_delay;
         let find_round_trip = |index| (view.get_round_trip)(index).filter(|_| is_fast(index));
         let is_present = |&index: &ValidatorIndex| {
-            let is_heard = index == view.leader || is_within(get_heard_time(index), max_age, now);
-            (is_heard && find_round_trip(index).is_some())
+            let is_responsive = index == view.leader || is_within(get_last_message_time(index), max_age, now);
+            (is_responsive && find_round_trip(index).is_some())
                 || is_within(self.queries.get_proof_time(index), max_age, now)
         };
         let rank = candidates.iter().position(is_present);
@@ -220,7 +220,7 @@ impl Succession {
             is_within(self.queries.get_proof_time(index), max_age + commit_timeout, now)
                 || find_round_trip(index).is_some_and(|round_trip| {
                     let timeout = commit_timeout.max(2 * (round_trip + max_age));
-                    is_within(get_heard_time(index).max(Some(probing_since)), timeout, now)
+                    is_within(get_last_message_time(index).max(Some(probing_since)), timeout, now)
                 })
         };
         (!unheard.iter().any(may_respond)).then(|| candidates[rank.unwrap_or(0)])

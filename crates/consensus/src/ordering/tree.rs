@@ -104,9 +104,9 @@ impl BlockTree {
         max_bytes: usize,
     ) -> bool {
         let size = if payload.is_empty() { 0 } else { payload.get_size() };
-        let has_room = size == 0 || self.payload_bytes + size <= max_bytes;
+        let has_capacity = size == 0 || self.payload_bytes + size <= max_bytes;
         match self.nodes.get_mut(hash) {
-            Some(node) if node.payload.is_none() && has_room => {
+            Some(node) if node.payload.is_none() && has_capacity => {
                 (node.payload, node.payload_bytes) = (Some(payload), size);
                 self.payload_bytes += size;
                 true

@@ -58,8 +58,8 @@ pub fn build_schedule(
 
 /// Returns an empty block of validator 0 on `parent`, or on the epoch's start.
 pub fn build_block(parent: Option<&Block>, round: Round) -> Block {
-    let (parent_round, parent_hash, parent_height) = parent.map_or_else(Default::default, |it| {
-        (it.header.round, it.header.compute_hash(), it.header.height)
+    let (parent_round, parent_hash, parent_height) = parent.map_or_else(Default::default, |block| {
+        (block.header.round, block.header.compute_hash(), block.header.height)
     });
     let header = Header {
         epoch: EPOCH,
@@ -136,7 +136,7 @@ impl Committee {
 
     pub fn sign_message(&self, message: &[u8], signers: &[ValidatorIndex]) -> MultiSignature {
         let keys = signers.iter().map(|index| &self.keyring.0[usize::from(*index)]);
-        let signatures: Vec<_> = keys.map(|it| it.expose_consensus_key().sign(message)).collect();
+        let signatures: Vec<_> = keys.map(|keys| keys.expose_consensus_key().sign(message)).collect();
         let signature = aggregate_signatures(&signatures).expect("the signatures are valid");
         MultiSignature { signers: signers.iter().copied().collect(), signature }
     }
@@ -162,8 +162,8 @@ impl Committee {
 
     /// Returns a timeout certificate of `term`, all of whose signers report `parent`.
     pub fn build_justification(&self, term: u64, parent: Option<&Block>) -> Justification {
-        let parent = parent.map_or(Certificate::for_epoch_start(EPOCH, Hash::default()), |it| {
-            self.certify_block(VoteKind::Prepare, it, QUORUM)
+        let parent = parent.map_or(Certificate::for_epoch_start(EPOCH, Hash::default()), |block| {
+            self.certify_block(VoteKind::Prepare, block, QUORUM)
         });
         let (term, round) = (Term(term), parent.get_round());
         let message = encode_timeout_message(&build_domains(), term, round);
@@ -225,7 +225,7 @@ impl Committee {
         Ok(())
     }
 
-    /// Returns the node's effects, except for its pings, which get an answer at once.
+    /// Returns the node's effects, except for its pings, which get a response at once.
     pub fn poll_node(&mut self) -> Vec<Effect> {
         self.node.poll(&mut self.safety, &get_round_trip, self.now);
         let mut effects = Vec::new();
@@ -264,8 +264,8 @@ impl Committee {
         for _ in 0..4 {
             for effect in self.poll_node() {
                 match effect {
-                    Effect::VerifyPayload(it) => {
-                        self.node.approve_payload(&it.header.compute_hash())
+                    Effect::VerifyPayload(block) => {
+                        self.node.approve_payload(&block.header.compute_hash())
                     }
                     Effect::Send(_, message) => messages.push(message),
                     _ => {}
@@ -290,7 +290,7 @@ impl Committee {
         self.deliver_block(block, justification).expect("the proposal is well-formed");
         let target = block.header.compute_vote_target();
         self.run_node().iter().any(|message| {
-            matches!(message, ConsensusMessage::Vote(it) if (it.kind, it.target) == (VoteKind::Prepare, target))
+            matches!(message, ConsensusMessage::Vote(vote) if (vote.kind, vote.target) == (VoteKind::Prepare, target))
         })
     }
 }

@@ -50,7 +50,7 @@ impl LiveEpoch {
     pub fn list_non_voters(&self) -> Vec<PublicKey> {
         let identities =
             self.state.get_next_validators().into_iter().flat_map(|set| set.iter_identities());
-        identities.filter(|it| self.state.get_validators().find_identity(it).is_none()).collect()
+        identities.filter(|identity| self.state.get_validators().find_identity(identity).is_none()).collect()
     }
 
     /// Returns the members to which this node passes on a proposal, if it is a gateway.
@@ -105,7 +105,7 @@ impl LiveEpoch {
     pub fn list_recipients(&self, recipients: Recipients) -> Vec<PublicKey> {
         match recipients {
             Recipients::Validators(indices) => {
-                indices.into_iter().map(|it| self.get_identity(it)).collect()
+                indices.into_iter().map(|index| self.get_identity(index)).collect()
             }
             Recipients::AllValidators => self.state.get_validators().iter_identities().collect(),
             Recipients::NonVoters => self.list_non_voters(),
@@ -284,7 +284,7 @@ fn start_epoch(
     let blocks = journaled_blocks.extract_if(.., |block| block.header.epoch <= epoch);
     blocks
         .filter(|block| block.header.epoch == epoch)
-        .for_each(|it| consensus.add_journaled_block(it));
+        .for_each(|block| consensus.add_journaled_block(block));
     LiveEpoch {
         state: state.clone(),
         consensus,
