@@ -31,5 +31,5 @@ start. Its next resend came at 2/3 *T*, which left *T*/3 for a round trip and a 
 **What a leader can still do** needs no notice. If it censors for 5/3 *T*, its own term times out. In the same sweep, a handover that crossed that view change, 700 to 820 ms into the term, also cost the next term, since
 the successor had already proposed in it. The transfers then committed within 0.7 s.
 
-**Tests.** `an_invented_notice_causes_no_complaint_about_the_next_leader` and `each_leader_gets_a_resend_one_timeout_before_a_complaint_and_at_once_after_a_notice` in `crates/mempool/tests/mempool.rs`, and
+**Tests.** `an_invented_notice_causes_no_complaint_about_the_next_leader` and `each_leader_gets_a_resend_one_timeout_before_a_complaint_and_at_once_after_a_notice` in `crates/mempool/tests/mempool/`, and
 `invented_notices_cause_no_complaint_about_the_successor` in `crates/simulator/tests/scenarios/stalling_leaders.rs`.

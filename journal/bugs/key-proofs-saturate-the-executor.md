@@ -25,7 +25,7 @@ Blocks of earlier releases are unaffected, since execution has no such limit and
 
 **Limits.** With a `block_interval_ms` of 5, the executor used 70% of a core.
 
-**Tests.** `a_block_has_at_most_four_key_proofs_and_keeps_the_order_of_a_lane` in `crates/mempool/tests/mempool.rs`. The test after it checks that the limit causes no complaint.
+**Tests.** `a_block_has_at_most_four_key_proofs_and_keeps_the_order_of_a_lane` in `crates/mempool/tests/mempool/`. The test after it checks that the limit causes no complaint.
 `a_byzantine_leader_cannot_commit_more_than_four_invalid_key_proofs_in_a_block` counts the proofs instead of measuring the load.
 `a_prepared_block_with_16_key_proofs_commits_after_a_restart_and_replays` covers a certified block. With real processes, blocks of 16 rotations from 0.4.0 and from `6d5550b`
 replayed after a kill and an upgrade, and a validator that had missed them caught up.

@@ -15,4 +15,4 @@ allows the expiry or is further behind, so the wait needs no deadline. Nothing e
 **Result.** In the tester's script with seven validators, one run of each build had the two leaders in succession. Every node refused 14 transfers before the fix, and none after it.
 
 **Tests.** `the_longest_lifetime_commits_while_two_leaders_with_slow_clocks_stop_chain_time` in `crates/simulator/tests/scenarios/admission.rs` failed before the fix.
-`an_expiry_that_only_the_clock_allows_waits_until_the_head_allows_it_or_is_10_s_old` in `crates/mempool/tests/mempool.rs` checks the limit.
+`an_expiry_that_only_the_clock_allows_waits_until_the_head_allows_it_or_is_10_s_old` in `crates/mempool/tests/mempool/` checks the limit.

@@ -9,4 +9,4 @@ The API and validators' streams allow 2 s above `max_expiry_ms`. The leader prop
 On a chain with a fee, a node now answers such a transfer with `overloaded` until its own clock shows that a block can execute it. That
 costs a client with a fast clock and the longest expiry up to 2 s of retries. A node whose clock is ahead of the leader's still admits
 transfers early by that difference, up to 2 s. `a_transfer_with_a_fee_is_admitted_only_once_a_block_can_execute_it` in
-`crates/mempool/tests/mempool.rs` shows the fix.
+`crates/mempool/tests/mempool/` shows the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a change waits for at most one barrier more than its predecessor. It gets the retryable `overloaded` if 1,024 submissions already wait.
 
-**Tests.** The two that begin with `a_stake_change_does_not_overtake` in `crates/mempool/tests/mempool.rs`.
+**Tests.** The two that begin with `a_stake_change_does_not_overtake` in `crates/mempool/tests/mempool/`.

@@ -267,7 +267,13 @@ impl Mempool {
             prefetch_validity(conditions.state, transactions.iter());
         }
         for transaction in transactions {
-            self.admit_transaction(self.next_sequence, transaction, false, has_capacity, conditions);
+            self.admit_transaction(
+                self.next_sequence,
+                transaction,
+                false,
+                has_capacity,
+                conditions,
+            );
             self.next_sequence += 1;
         }
         decision?.err()
@@ -308,9 +314,12 @@ impl Mempool {
             }
             _ if is_too_late => Err(Resolution::ExpiryTooFar),
             (Err(resolution), _) => Err(resolution),
-            (Ok(()), item) => {
-                self.stream.submit_item(item, self.max_pending_count, has_batch_capacity, conditions)
-            }
+            (Ok(()), item) => self.stream.submit_item(
+                item,
+                self.max_pending_count,
+                has_batch_capacity,
+                conditions,
+            ),
         };
         self.admissions.push(Admission { sequence, id, result });
     }

@@ -70,7 +70,8 @@ impl Intake {
         let queued_count = queued_count + self.reserved_count.fetch_add(length, Ordering::Relaxed);
         let reservation = Reservation { intake: self, count: length };
         let Some(queue) = self.find_full_queue(now) else { return Some(reservation) };
-        let has_capacity = |count| queued_count == 0 || queued_count + count <= queue.max_pending_count;
+        let has_capacity =
+            |count| queued_count == 0 || queued_count + count <= queue.max_pending_count;
         if has_capacity(length) {
             return Some(reservation);
         }

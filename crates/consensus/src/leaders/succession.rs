@@ -207,7 +207,8 @@ impl Succession {
             |index: ValidatorIndex| health[index].vote_delay / 2 <= condition.max_vote_delay;
         let find_round_trip = |index| (view.get_round_trip)(index).filter(|_| is_fast(index));
         let is_present = |&index: &ValidatorIndex| {
-            let is_responsive = index == view.leader || is_within(get_last_message_time(index), max_age, now);
+            let is_responsive =
+                index == view.leader || is_within(get_last_message_time(index), max_age, now);
             (is_responsive && find_round_trip(index).is_some())
                 || is_within(self.queries.get_proof_time(index), max_age, now)
         };

@@ -58,9 +58,10 @@ pub fn build_schedule(
 
 /// Returns an empty block of validator 0 on `parent`, or on the epoch's start.
 pub fn build_block(parent: Option<&Block>, round: Round) -> Block {
-    let (parent_round, parent_hash, parent_height) = parent.map_or_else(Default::default, |block| {
-        (block.header.round, block.header.compute_hash(), block.header.height)
-    });
+    let (parent_round, parent_hash, parent_height) = parent
+        .map_or_else(Default::default, |block| {
+            (block.header.round, block.header.compute_hash(), block.header.height)
+        });
     let header = Header {
         epoch: EPOCH,
         round,
@@ -136,7 +137,8 @@ impl Committee {
 
     pub fn sign_message(&self, message: &[u8], signers: &[ValidatorIndex]) -> MultiSignature {
         let keys = signers.iter().map(|index| &self.keyring.0[usize::from(*index)]);
-        let signatures: Vec<_> = keys.map(|keys| keys.expose_consensus_key().sign(message)).collect();
+        let signatures: Vec<_> =
+            keys.map(|keys| keys.expose_consensus_key().sign(message)).collect();
         let signature = aggregate_signatures(&signatures).expect("the signatures are valid");
         MultiSignature { signers: signers.iter().copied().collect(), signature }
     }

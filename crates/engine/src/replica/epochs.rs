@@ -50,7 +50,9 @@ impl LiveEpoch {
     pub fn list_non_voters(&self) -> Vec<PublicKey> {
         let identities =
             self.state.get_next_validators().into_iter().flat_map(|set| set.iter_identities());
-        identities.filter(|identity| self.state.get_validators().find_identity(identity).is_none()).collect()
+        identities
+            .filter(|identity| self.state.get_validators().find_identity(identity).is_none())
+            .collect()
     }
 
     /// Returns the members to which this node passes on a proposal, if it is a gateway.
