@@ -91,6 +91,12 @@ groups:
         annotations:
           summary: The validator's registered address does not lead to it
           runbook: docs/operators/runbook.md#an-unreachable-address
+      - alert: HandoffForeignKeys
+        expr: handoff_has_foreign_next_keys == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The validator is rotating to keys that its node lacks
+          runbook: docs/operators/lost-keys.md#lost-or-stolen-operator-key
       - alert: HandoffPruningSuspended
         expr: handoff_is_pruning_suspended == 1
         for: 10m

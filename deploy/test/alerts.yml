@@ -255,6 +255,20 @@ tests:
               summary: The validator's registered address does not lead to it
               runbook: docs/operators/runbook.md#an-unreachable-address
 
+  - name: Somebody rotates the validator to other keys
+    interval: 1m
+    input_series:
+      - { series: handoff_has_foreign_next_keys, values: 0 0 1 1 }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: HandoffForeignKeys }
+      - eval_time: 2m
+        alertname: HandoffForeignKeys
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: The validator is rotating to keys that its node lacks
+              runbook: docs/operators/lost-keys.md#lost-or-stolen-operator-key
+
   - name: A standby takes over, and the replaced node stays down
     interval: 1m
     input_series:

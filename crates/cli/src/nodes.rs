@@ -19,7 +19,8 @@ use crate::exit::Exit;
 use crate::output::print_progress;
 
 const LOCAL_GENESIS_PATH: &str = "./genesis.json";
-const OPTIONAL_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a command waits for a response that it can do without.
+pub const OPTIONAL_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Nodes {
@@ -109,7 +110,7 @@ impl Nodes {
     pub async fn fetch_optional_status(&self) -> Result<Option<Status>> {
         let nodes = self.select_chain()?;
         let request = nodes.query(NodeClient::get_status);
-        match tokio::time::timeout(OPTIONAL_STATUS_TIMEOUT, request).await {
+        match tokio::time::timeout(OPTIONAL_QUERY_TIMEOUT, request).await {
             Ok(Err(error @ ClientError::WrongChain { .. })) => Err(error.into()),
             result => Ok(result.ok().and_then(Result::ok)),
         }

@@ -1,9 +1,10 @@
 //! What the command line checks about a transaction before it is signed.
 
 use anyhow::Result;
+use handoff_chain::Refusal;
 use handoff_client::NodeClient;
 use handoff_client::api::ErrorCode;
-use handoff_types::{Action, Amount, Proposal, TransactionBody};
+use handoff_types::{Action, Amount, Proposal, ProtocolVersion, TransactionBody};
 use serde_json::json;
 
 use crate::exit::Exit;
@@ -29,12 +30,26 @@ pub async fn check_vote(proposal: &Proposal, nodes: Option<&Nodes>) -> Result<()
     result.map_err(|error| Exit::Rejected.create_error(format!("{error}; nothing was signed")))
 }
 
+async fn check_protocol_version(action: &Action, nodes: &Nodes) -> Result<()> {
+    let expected = action.get_first_version();
+    if expected <= ProtocolVersion::V5 {
+        return Ok(());
+    }
+    let actual = nodes.query(NodeClient::get_current_epoch).await?.protocol_version;
+    if actual < expected {
+        let refusal = Refusal::InactiveVersion { expected, actual };
+        return Err(Exit::Rejected.create_error(format!("{refusal}; nothing was signed")));
+    }
+    Ok(())
+}
+
 /// Prints what `body` would cost, and fails if its sender's balance does not cover that.
 pub async fn preview_transaction(
     body: &TransactionBody,
     nodes: &Nodes,
     output: &Output,
 ) -> Result<()> {
+    check_protocol_version(&body.action, nodes).await?;
     let fetch_account = async |node: &NodeClient| match node.get_account(&body.sender).await {
         Err(error) if error.get_code() == Some(ErrorCode::UnknownRoute) => Ok(None),
         result => result.map(Some),

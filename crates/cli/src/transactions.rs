@@ -15,7 +15,7 @@ use handoff_types::{
 };
 use serde_json::json;
 
-use self::sending_key::SendingKey;
+use self::sending_key::{SendingKey, suggest_operator_option};
 use self::submission::submit_transactions;
 use crate::exit::Exit;
 use crate::genesis::read_json_files;
@@ -25,8 +25,9 @@ use crate::preview::{check_vote, preview_transaction};
 use crate::reachability::ReachabilityCheck;
 use crate::signature::UnsignedFile;
 
-/// The default of `max_expiry_ms`, since an external signer takes several manual steps.
-const EXTERNAL_KEY_EXPIRY_SECONDS: u64 = 300;
+/// An external signer takes several manual steps. This leaves a minute of the default `max_expiry_ms`
+/// for a clock that is ahead.
+const EXTERNAL_KEY_EXPIRY_SECONDS: u64 = 240;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("local_result").args(["output", "dry_run"]))]
@@ -43,7 +44,7 @@ pub struct Sender {
     /// Show the transaction, the sender's state and the effective epoch. Sign nothing
     #[arg(long)]
     dry_run: bool,
-    /// How long it may take to commit. The default is 60, or 300 with --external-key. Nodes refuse
+    /// How long it may take to commit. The default is 60, or 240 with --external-key. Nodes refuse
     /// more than the chain's max_expiry_ms
     #[arg(long, value_name = "SECONDS")]
     expiry_seconds: Option<u32>,
@@ -139,7 +140,13 @@ impl Sender {
         let transaction = body.sign(domain, &key.expect("an external key requires --output"));
         self.reachability.check_transaction(&transaction.body, &[], chain_id, &self.nodes).await?;
         let client = self.nodes.create_failover_client(status.as_ref())?;
-        submit_transactions(vec![(None, transaction)], &chain_id, &client, output).await
+        let needs_no_owner = transaction.body.action.is_allowed_for_operator();
+        let result =
+            submit_transactions(vec![(None, transaction)], &chain_id, &client, output).await;
+        if result.is_err() && needs_no_owner {
+            suggest_operator_option(sender, &self.nodes).await;
+        }
+        result
     }
 }
 

@@ -255,6 +255,7 @@ fn register_diagnosis(registry: &mut Registry, node: &Node) {
         ("missing_stake_ratio", "The part of the stake that is unheard or cannot vote", Some(diagnosis.missing_stake.0 as f64 / diagnosis.total_stake.0 as f64)),
         ("is_address_unreachable", "1 if neither this validator nor another has reached its registered address", Some(diagnosis.is_address_unreachable.into())),
         ("is_validator_suspended", "1 if this node's validator is suspended", Some(diagnosis.suspension.is_some().into())),
+        ("has_foreign_next_keys", "1 if this validator is rotating to keys that this node lacks", Some(diagnosis.has_foreign_next_keys.into())),
         ("is_late", "1 if the running handoff is late", Some(late.is_some().into())),
         ("disk_available_bytes", "Free space for the data directory", disk.map(|it| it.available_bytes as f64)),
         ("disk_total_bytes", "The size of the data directory's file system", disk.map(|it| it.total_bytes as f64)),

@@ -9,7 +9,8 @@ use handoff_node::files::OwnerKeyFile;
 use handoff_types::{AccountId, Action, TransactionError};
 
 use crate::exit::Exit;
-use crate::nodes::Nodes;
+use crate::nodes::{Nodes, OPTIONAL_QUERY_TIMEOUT};
+use crate::output::print_progress;
 use crate::passphrases::PassphrasePath;
 
 #[derive(clap::Args)]
@@ -41,8 +42,9 @@ async fn find_operated_validator(
     nodes: &Nodes,
 ) -> Result<AccountId> {
     let response = nodes.query(async |node| node.get_validator_profiles().await).await;
-    let response =
-        response.context("an operator key needs a node, or both --validator and --output")?;
+    let response = response.context(
+        "cannot look up the key's validator, which only --validator with --output avoids",
+    )?;
     let accounts = (response.profiles.iter())
         .filter(|profile| profile.operator == Some(operator))
         .map(|profile| profile.account)
@@ -59,6 +61,19 @@ async fn find_operated_validator(
             accounts.len(),
             Vec::from_iter(accounts.iter().map(ToString::to_string)).join(", ")
         ))),
+    }
+}
+
+/// Follows the failure of an action that `sender` has sent as an owner, if it is an operator.
+pub async fn suggest_operator_option(sender: AccountId, nodes: &Nodes) {
+    let request = nodes.query(async |node| node.get_validator_profiles().await);
+    if let Ok(Ok(response)) = tokio::time::timeout(OPTIONAL_QUERY_TIMEOUT, request).await
+        && response.profiles.iter().any(|profile| profile.operator == Some(sender))
+    {
+        print_progress(format_args!(
+            "note: key {sender} is an operator key, which acts for its validator only with \
+             --operator-key"
+        ));
     }
 }
 

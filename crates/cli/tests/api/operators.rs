@@ -3,14 +3,18 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use handoff_client::api::ValidatorProfile;
+use handoff_client::api::{Status, ValidatorProfile};
 use handoff_crypto::SigningKey;
-use handoff_devnet::{GENESIS_FILE, NodePool};
+use handoff_devnet::{GENESIS_FILE, LocalCluster, NetworkSpec, NodePool, TestDirectory};
 use handoff_node::files::read_json;
-use handoff_types::{AccountId, Action, Amount, Epoch, Parameters, Randomness};
+use handoff_types::{
+    AccountId, Action, Amount, Epoch, Parameters, ProtocolVersion, Randomness, Stake,
+};
 use serde_json::{Value, json};
 
-use crate::cluster::{CHAIN_NAME, Cluster, KEYS, SHORT_EPOCH_MS, retry_request, wait_until};
+use crate::cluster::{
+    CHAIN_NAME, Cluster, KEYS, LONG_EPOCH_MS, SHORT_EPOCH_MS, TIMEOUT, retry_request, wait_until,
+};
 use crate::command::{assert_failure, build_command, run_command};
 use crate::fees::sign_action;
 use crate::governance::run_as_owner;
@@ -137,6 +141,62 @@ async fn an_operator_that_exhausts_its_allowance_cannot_prevent_its_revocation()
     let error = result.err().context("the revoked key has sent a transaction")?;
     assert!(error.to_string().contains("not the operator"), "{error}");
     cluster.commit_transfers(0..5).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_warns_of_a_rotation_to_keys_that_it_lacks_until_the_owner_undoes_it() -> Result<()>
+{
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (directory, owner) = (cluster.directory.path(), cluster.nodes[0].node.account);
+    appoint_operator(&cluster, &[0]).await?;
+    let url = cluster.get_node(1).get_url();
+    let arguments =
+        format!("governance vote freeze-now --epoch 0 --owner-key operator.key --node {url}");
+    let output = build_command(directory, &arguments).output().await?;
+    assert!(String::from_utf8(output.stderr)?.contains("only with --operator-key"));
+
+    let other_directory = &directory.join("other");
+    std::fs::create_dir(other_directory)?;
+    for arguments in ["config init", "keys generate"] {
+        run_command(other_directory, arguments, 0).await?;
+    }
+    let proof = prove_new_keys(other_directory, owner, &directory.join("other.json")).await?;
+    let rotation = "validator rotate-keys --skip-reachability-check --keys";
+    run_as_operator(&cluster, 0, &format!("{rotation} other.json")).await?;
+    let identity_key = proof["identity_key"].as_str().context("the proof has no identity key")?;
+    let has_warning =
+        |status: &Status| status.warnings.iter().any(|warning| warning.contains(identity_key));
+    wait_for_status(cluster.get_node(0), has_warning).await?;
+    let metrics = cluster.send_request("GET /metrics", b"").await?.body;
+    assert!(metrics.contains("\nhandoff_has_foreign_next_keys 1"), "{metrics}");
+
+    let own_path = directory.join("own.json");
+    prove_new_keys(&cluster.nodes[0].directory, owner, &own_path).await?;
+    run_as_owner(&cluster, 0, &format!("{rotation} {}", own_path.display())).await?;
+    let is_clear =
+        |status: &Status| !status.warnings.iter().any(|warning| warning.contains("is rotating"));
+    wait_for_status(cluster.get_node(0), is_clear).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dry_run_names_the_protocol_version_that_the_chain_lacks() -> Result<()> {
+    let spec = NetworkSpec {
+        protocol_version: ProtocolVersion::V5,
+        application: None,
+        chain_name: CHAIN_NAME.into(),
+        keys: KEYS,
+        parameters: Parameters { epoch_duration_ms: LONG_EPOCH_MS, ..Default::default() },
+        stakes: vec![Stake(1000)],
+        load_account_count: 0,
+    };
+    let (directory, program) = (TestDirectory::create()?, env!("CARGO_BIN_EXE_handoff").into());
+    let cluster = LocalCluster::create_with_shared_cores(spec, directory.path(), &[program], true)?;
+    cluster.start_nodes(TIMEOUT).await?;
+    let local = &cluster.list_nodes()[0];
+    let url = local.node.client.get_url();
+    let arguments =
+        format!("validator set-operator --revoke --dry-run --owner-key owner.key --node {url}");
+    assert_failure(&local.directory, &arguments, 5, "needs protocol version 6").await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -29,8 +29,8 @@ use suspension::{SuspensionLog, describe_suspension, find_own_suspension};
 use upgrade::UpgradeMonitor;
 pub(crate) use upgrade::describe_needed_upgrade;
 use warnings::{
-    WarningKind, describe_unreachable_address, list_history_warnings, list_signing_warnings,
-    list_warnings,
+    WarningKind, describe_foreign_keys, describe_unreachable_address, list_history_warnings,
+    list_signing_warnings, list_warnings,
 };
 
 /// The shortest time without a commit that counts as a stop. It also applies after a start.
@@ -57,6 +57,7 @@ pub(crate) struct Diagnosis {
     pub late_handoff: Option<LateHandoff>,
     pub disk: Option<DiskUsage>,
     pub is_address_unreachable: bool,
+    pub has_foreign_next_keys: bool,
     pub upgrade: Option<UpgradeProgress>,
     pub suspension: Option<Suspension>,
 }
@@ -362,7 +363,10 @@ impl DiagnosisMonitor {
             observation.list_missing_validators((state.get_epoch(), set), |_| None);
         let address_warning = describe_unreachable_address(node, replica, &own_identities)
             .filter(|_| !has_old_state(own_activity));
+        let key_warning = describe_foreign_keys(replica, &own_identities)
+            .filter(|_| !has_old_state(own_activity));
         let mut diagnosis = Diagnosis {
+            has_foreign_next_keys: key_warning.is_some(),
             is_address_unreachable: address_warning.is_some(),
             epoch: state.get_epoch(),
             warnings: Vec::new(),
@@ -394,6 +398,7 @@ impl DiagnosisMonitor {
         self.suspensions.log_suspensions(&replica.head_state);
         let suspension_warning = diagnosis.suspension.map(describe_suspension);
         warnings.extend(suspension_warning.map(|message| (WarningKind::Suspension, message)));
+        warnings.extend(key_warning.map(|message| (WarningKind::ForeignKeys, message)));
         let protocol = node.describe_protocol(replica, diagnosis.upgrade.clone());
         let upgrade_warning = (replica
             .version_error

@@ -1,7 +1,7 @@
 //! The warnings of the status and the log.
 
 use handoff_api::{AbsenceReason, DiskUsage, MissingValidator};
-use handoff_engine::ReplicaStatus;
+use handoff_engine::{MemberIdentity, ReplicaStatus};
 use handoff_network::{Activity, DuplicateProcess};
 use handoff_sync::SyncStatus;
 use handoff_types::{Amount, PublicKey, Validator};
@@ -31,6 +31,7 @@ pub(super) enum WarningKind {
     NoOwnVotes,
     DuplicateProcess,
     UnreachableAddress,
+    ForeignKeys,
     ScarceResource,
     NeededUpgrade,
     OutdatedProgram,
@@ -244,6 +245,27 @@ pub(super) fn describe_unreachable_address(
     Some(format!(
         "neither this node nor a peer has reached this validator at its address {address}: \
          {error}. Open that port, or send `handoff validator set-address`"
+    ))
+}
+
+/// Reports a rotation of this node's validator to keys that it lacks, while the owner can still undo it.
+pub(super) fn describe_foreign_keys(
+    replica: &ReplicaStatus,
+    own_identities: &[PublicKey],
+) -> Option<String> {
+    let Validator { account, keys, .. } = &replica.view.get_validators()[replica.own_index?];
+    let is_own = |key: &PublicKey| *key == keys.identity_key || own_identities.contains(key);
+    let find_foreign_key = |members: &[MemberIdentity]| {
+        let member = members.iter().find(|member| member.account == *account)?;
+        // After a change of owner, the account may have joined with another validator.
+        (!members.iter().any(|member| is_own(&member.identity_key))).then_some(member.identity_key)
+    };
+    let frozen = replica.view.get_next_validators().into_iter().flat_map(|set| set.get_members());
+    let identity_key = find_foreign_key(&Vec::from_iter(frozen.map(MemberIdentity::from)))
+        .or_else(|| find_foreign_key(&replica.registered_members))?;
+    Some(format!(
+        "this validator is rotating to identity key {identity_key}, which this node lacks. Unless \
+         you are replacing this node, read `handoff entries {account}`, and revoke the key that sent it"
     ))
 }
 
