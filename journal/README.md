@@ -79,6 +79,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [What a node can know about its disk, its keys and its clock](decisions/node-health.md)
 - [The old log in untrusted object stores](decisions/object-stores.md)
 - [One protocol on one machine](decisions/one-protocol.md)
+- [An operator key acts inside a wrapper action, and an external signer gets a hash](decisions/operator-key.md)
 - [Recovery by the operators](decisions/operator-recovery.md)
 - [One multiproof for each page](decisions/page-multiproofs.md)
 - [A long gap is restored in parallel](decisions/parallel-restore.md)
