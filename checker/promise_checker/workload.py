@@ -142,7 +142,7 @@ class Workload:
         elif kind == "vote" and self.has_votes:
             await self.cast_vote(node)
         elif kind == "profile" and self.has_operators:
-            await self.change_profile(node)
+            await self.change_profiles(node)
         elif kind == "invalid":
             await self.send_invalid_request(node)
         else:
@@ -180,17 +180,19 @@ class Workload:
             return self.sign(self.operator_keys[owner], {"type": "operate", "account": owner, "action": action}, 2_000)
         return self.sign(owner_key, action, 2_000)
 
-    async def change_profile(self, node: Endpoint) -> None:
-        """Sets metadata, revokes an operator, or names one with or without an account."""
-        key = self.random.choice([*self.list_validator_keys(), self.keys[-1]])
-        action: Json = {"type": "set_metadata", "name": self.random.choice(REFERENCES[:3]), "contact": '<b>"\\'}
-        if self.random.random() < 0.1:
-            action = {"type": "set_operator", "operator": None}
-        elif self.random.random() < 0.4:
-            new_key = Ed25519PrivateKey.from_private_bytes(self.random.randbytes(32))
-            operator_key = self.operator_keys[get_account(key)] = self.random.choice([new_key, *self.keys[1:3]])
-            action = {"type": "set_operator", "operator": get_account(operator_key)}
-        await self.submit_new(node, self.sign_as_validator(key, action))
+    async def change_profiles(self, node: Endpoint) -> None:
+        """Sets metadata, revokes operators, and names operators with or without an account."""
+        keys = [*self.list_validator_keys(), self.keys[-1]]
+        for key in self.random.sample(keys, min(len(keys), 8)):
+            owner, kind = get_account(key), self.random.choices(["metadata", "replace", "revoke"], [6, 1, 1])[0]
+            action: Json = {"type": "set_metadata", "name": self.random.choice(REFERENCES[:3]), "contact": '<b>"\\'}
+            if kind == "replace" or owner not in self.operator_keys:
+                new_key = Ed25519PrivateKey.from_private_bytes(self.random.randbytes(32))
+                self.operator_keys[owner] = self.random.choice([new_key, *self.keys[1:3]])
+                action = {"type": "set_operator", "operator": get_account(self.operator_keys[owner])}
+            elif kind == "revoke":
+                action = {"type": "set_operator", "operator": None}
+            self.spawn(self.submit_new(node, self.sign_as_validator(key, action)))
 
     async def send_invalid_request(self, node: Endpoint) -> None:
         kind = self.random.choice(["path", "path", "signature", "expiry"])
