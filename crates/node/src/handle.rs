@@ -192,7 +192,7 @@ impl Node {
         self.network.get_peer_count()
     }
 
-    /// The body of `/metrics`, of type [`crate::metrics::CONTENT_TYPE`].
+    /// Returns the body of `/metrics`, in the OpenMetrics text format.
     pub fn encode_metrics(&self) -> String {
         self.metrics.encode_text(self)
     }
