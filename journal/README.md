@@ -255,6 +255,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [An export omitted parameters that passed after the freeze](bugs/export-omitted-passed-parameters.md)
 - [An export called current reports of release 0.3.0 outdated](bugs/export-rejected-legacy-reports.md)
 - [A test expected every killed node to export](bugs/export-test-expected-no-refusal.md)
+- [A failed export left its summary, and could not be repeated](bugs/failed-export-left-its-summary.md)
 - [Two providers without a key stopped a light client](bugs/false-conflict-evidence.md)
 - [A false activity report makes a partitioned node serve an ended set](bugs/false-report-serves-ended-set.md)
 - [A node with a fast clock blocked its own stream and deposed leaders](bugs/fast-clock-blocks-stream.md)

@@ -4,7 +4,8 @@
 //! the certified blocks that a recovery [`Plan`] would keep. Only sealed reports prove that the chain
 //! has no later block, because any other node can run again.
 
-use std::path::Path;
+use std::fs::remove_file;
+use std::path::{Path, PathBuf};
 
 use handoff_api::ValidatorProfile;
 use handoff_chain::{Application, Snapshot};
@@ -88,8 +89,31 @@ pub(crate) fn partition_stake(state: &Snapshot) -> (Vec<&Validator>, Vec<(Accoun
     (remaining, unbonding.chain(departing).collect())
 }
 
+/// The files that one export has created.
+struct OutputFiles<'a> {
+    directory: &'a Path,
+    created_paths: Vec<PathBuf>,
+}
+
+impl OutputFiles<'_> {
+    /// If `write_file` fails, it removes the earlier files, so that the export can be repeated.
+    fn create_file(
+        &mut self,
+        file_name: &str,
+        write_file: impl FnOnce(&Path) -> Result<(), FileError>,
+    ) -> Result<(), FileError> {
+        let path = self.directory.join(file_name);
+        write_file(&path).inspect_err(|_| {
+            // A file that remains is named by the next export's error.
+            self.created_paths.iter().for_each(|created_path| _ = remove_file(created_path));
+        })?;
+        self.created_paths.push(path);
+        Ok(())
+    }
+}
+
 /// Writes `validators.json`, `parameters.toml`, `balances.csv` and the application's own file. It
-/// overwrites no file.
+/// overwrites no file, and leaves none after a failed write.
 ///
 /// Unless `accepts_loss` is set, it fails if `reports` do not prove the state lossless or, without
 /// reports, if the node's own files show that something is missing.
@@ -173,14 +197,17 @@ pub fn export_state<A: Application>(
             .collect(),
         profiles: handoff_node::list_profiles(&chain),
     };
-    write_json(&output_directory.join("validators.json"), &file, WriteMode::CreateNew)?;
-    let parameters_path = output_directory.join("parameters.toml");
-    write_toml(&parameters_path, &get_last_parameters(&chain), WriteMode::CreateNew)?;
-    write_balances(&output_directory.join("balances.csv"), queries.iter_balances())?;
+    let mut output = OutputFiles { directory: output_directory, created_paths: Vec::new() };
+    output.create_file("balances.csv", |path| write_balances(path, queries.iter_balances()))?;
     if let Some(file_name) = queries.get_export_file_name() {
-        write_public_file(&output_directory.join(file_name), |writer| {
-            queries.export_state(writer)
+        output.create_file(file_name, |path| {
+            write_public_file(path, |writer| queries.export_state(writer))
         })?;
     }
+    output.create_file("parameters.toml", |path| {
+        write_toml(path, &get_last_parameters(&chain), WriteMode::CreateNew)
+    })?;
+    // This file is last, so that a killed command leaves no summary of files that do not exist.
+    output.create_file("validators.json", |path| write_json(path, &file, WriteMode::CreateNew))?;
     Ok(summary)
 }

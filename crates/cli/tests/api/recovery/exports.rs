@@ -48,6 +48,28 @@ async fn a_stopped_node_exports_its_sets_and_balances() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_failed_export_leaves_no_file_and_can_be_repeated() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    cluster.commit_transfers(0..1).await?;
+    cluster.local.stop_nodes().await?;
+
+    let directory = &cluster.nodes[0].directory;
+    let output_directory = directory.join("export");
+    std::fs::create_dir(&output_directory)?;
+    for file_name in ["balances.csv", "parameters.toml", "validators.json"] {
+        let existing_path = output_directory.join(file_name);
+        std::fs::write(&existing_path, "earlier content")?;
+        assert_failure(directory, EXPORT_COMMAND, 3, &format!("{file_name}: already exists"))
+            .await?;
+        assert_eq!(std::fs::read_to_string(&existing_path)?, "earlier content");
+        std::fs::remove_file(&existing_path)?;
+        assert_eq!(output_directory.read_dir()?.count(), 0, "after the failure at {file_name}");
+    }
+    assert_eq!(run_command(directory, EXPORT_COMMAND, 0).await?["log_size"], 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_highest_export_after_a_kill_under_load_has_every_acknowledged_transfer() -> Result<()>
 {
     for attempt in 0..10 {
