@@ -155,6 +155,7 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [Operator drills](measurements/operator-drills.md)
 - [Real TCP under loss at an MTU of 1,500](measurements/packet-loss.md)
 - [Peaks on separate machines](measurements/peaks-on-separate-machines.md)
+- [Recoveries, applications and the running upgrade, tested from the manual](measurements/procedures-under-faults-0-6.md)
 - [The promise checker at 150 validators](measurements/promise-check-of-0.5.0.md)
 - [An independent check of the promises](measurements/promise-check.md)
 - [Speed of the PVSS and of certificates](measurements/pvss-performance.md)
