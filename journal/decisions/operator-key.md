@@ -45,3 +45,11 @@ Each ran on four validators, with these faults.
 | The operator key passed as `--owner-key`, as most commands in the manual have it | Exit code 6 and "sender does not exist". A note now names `--operator-key`. The lookup follows the failure, so it delays no submission |
 
 The first default expiry for an external key equalled `max_expiry_ms`, which left no margin for a clock that is ahead. It is now 240 s.
+
+## Generated actions
+
+300 new simulator seeds (`--seed 37000006 --stride 10`, before suspensions existed) had 2940 actions of operators and 869 handoffs, and no violation. A former operator without an account gets no
+log entry, so the simulated client abandons its transaction instead of waiting for a resolution.
+
+The checker's first workload changed one random profile at a time, and a run of 9 handoffs logged no `operate` at all. It now names every validator's operator at once: a run of 19 handoffs logged 26, of which
+9 were rejected with `not_operator`, as the replay expected. Its devnet has no fee, so the replay's rule for an operator's free entries has not run against a node.
