@@ -1,6 +1,6 @@
 //! Proposals, parameters and the limits on stake changes.
 
-use handoff_types::{AccountId, Amount, Epoch, Parameters, Proposal, Stake, Validator};
+use handoff_types::{AccountId, Amount, Epoch, Parameters, Proposal, Stake, ValidatorKeys};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -59,7 +59,11 @@ pub struct InactiveEpochs {
 /// A validator that is in no future set until it resumes. Its stake is bonded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SuspendedValidator {
-    pub validator: Validator,
+    /// Its present owner.
+    pub account: AccountId,
+    pub stake: Stake,
+    pub keys: ValidatorKeys,
+    pub address: String,
     /// The first epoch whose set lacks it.
     pub first_epoch: Epoch,
 }

@@ -4,12 +4,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use handoff_client::NodeClient;
-use handoff_client::api::ErrorCode;
+use handoff_client::api::{ErrorCode, SuspendedValidator};
 use handoff_network::{Network, Settings};
 use handoff_node::files::Seed;
 use handoff_signer::Keyring;
 use handoff_types::{
-    AccountId, Action, ChainId, PublicKey, Transaction, TransactionBody, Transport,
+    AccountId, Action, ChainId, PublicKey, Transaction, TransactionBody, Transport, Validator,
 };
 
 use crate::exit::Exit;
@@ -111,8 +111,15 @@ impl ReachabilityCheck {
             result => result.map(|governance| governance.suspended_validators),
         };
         let suspended = nodes.query(fetch_suspended).await?;
-        let members = (sets.pending.validators.iter())
-            .chain(suspended.iter().map(|suspended| &suspended.validator));
+        let suspended = Vec::from_iter(suspended.into_iter().map(
+            |SuspendedValidator { account, stake, keys, address, .. }| Validator {
+                account,
+                stake,
+                keys,
+                address,
+            },
+        ));
+        let members = sets.pending.validators.iter().chain(&suspended);
         let own_actions = batch
             .iter()
             .filter(|other| other.body.get_principal() == body.get_principal())

@@ -6,7 +6,7 @@ use handoff_devnet::{OWNER_KEY_FILE, Signal};
 use handoff_types::{Amount, Epoch, Parameters, Stake};
 
 use crate::cluster::{Cluster, retry_request, wait_until};
-use crate::command::assert_failure;
+use crate::command::{assert_failure, build_command};
 use crate::governance::{pass_proposal, run_as_owner};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -28,7 +28,12 @@ async fn a_stopped_validator_is_suspended_after_a_vote_and_resumes() -> Result<(
     })
     .await?;
     let suspended = retry_request(async || node.get_governance().await).await?.suspended_validators;
-    assert_eq!(Vec::from_iter(suspended.iter().map(|item| item.validator.account)), [account]);
+    assert_eq!(Vec::from_iter(suspended.iter().map(|item| item.account)), [account]);
+    let arguments = format!("governance show --node {}", node.get_url());
+    let text =
+        String::from_utf8(build_command(&stopped.directory, &arguments).output().await?.stdout)?;
+    let (_, table) = text.split_once("suspended_validators").context("the table is missing")?;
+    assert!(table.contains(&account.to_string()), "{text}");
     let first_epoch = suspended[0].first_epoch;
     let record = retry_request(async || node.get_epoch(Epoch(first_epoch.0 - 1)).await).await?;
     assert_eq!(record.suspended_validators, [account]);

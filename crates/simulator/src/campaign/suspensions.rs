@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use handoff_types::{AccountId, Epoch, Randomness};
+use handoff_types::{AccountId, Epoch, Parameters, Randomness};
 
 use super::{Campaign, FAULT_KIND_COUNT, TWO_REGIONS, sample_config};
 use crate::decisions::Decision;
@@ -18,7 +18,7 @@ use crate::{Fault, NodeIndex, Regions, Report, Simulation, StakeChange, Violatio
 /// The seeds with this remainder run suspensions.
 const SEED_REMAINDER: u64 = 12;
 const SEED_PERIOD: u64 = 16;
-const LAST_EPOCH: Epoch = Epoch(6);
+const LAST_EPOCH: Epoch = Epoch(5);
 const MAX_RUN_DURATION: Duration = Duration::from_secs(60);
 const MEAN_GAP: Duration = Duration::from_millis(500);
 
@@ -30,13 +30,15 @@ pub(super) fn run_suspensions(seed: u64, report: &mut Report) -> Result<(), Viol
     let mut randomness = Randomness::from_seed(!seed).fork();
     let validator_count = randomness.sample_choice([4, 5, 7, 7]);
     let mut config = sample_config(seed, Some(validator_count), &mut randomness);
-    // Across regions, an epoch's first placement is due after 2 s.
-    config.chain.epoch_duration_ms = randomness.sample_choice([2600, 3500]);
+    // Across regions, the validators report 2 s and 4 s into an epoch, and one leader must get a quorum.
+    config.chain.epoch_duration_ms = 5500;
+    config.chain.leader_term_rounds = Parameters::default().leader_term_rounds;
+    config.chain.block_interval_ms = 125;
     config.regions = Some(match randomness.sample_chance(50) {
         true => Regions::load_benchmark(),
         false => TWO_REGIONS.parse().expect("the matrix is valid"),
     });
-    config.max_inactive_epochs = randomness.sample_choice([2, 2, 3]);
+    config.max_inactive_epochs = randomness.sample_choice([2, 2, 2, 3]);
     config.request_interval = Duration::from_millis(300);
     tracing::info!(?config, "starting suspensions");
     let (simulation, decision) = (Simulation::new(config)?, Decision::default());
@@ -125,7 +127,7 @@ impl Campaign {
         Ok(())
     }
 
-    /// Makes a random node unreachable for up to five epochs, and returns it.
+    /// Makes a random node unreachable for up to four epochs, and returns it.
     fn start_outage(&mut self) -> Result<NodeIndex, Violation> {
         let mut nodes: Vec<_> = (0..self.simulation.get_node_count()).collect();
         nodes.retain(|node| !self.simulation.nodes[*node].is_removed);
@@ -134,7 +136,7 @@ impl Campaign {
         let fault =
             self.randomness.sample_choice([Fault::Kill, Fault::PowerLoss, Fault::Pause, partition]);
         let duration =
-            Duration::from_secs(5) + self.randomness.sample_duration(Duration::from_secs(15));
+            Duration::from_secs(10) + self.randomness.sample_duration(Duration::from_secs(15));
         self.simulation.inject_fault(&[node], fault, duration).map(|()| node)
     }
 

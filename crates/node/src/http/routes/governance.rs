@@ -57,7 +57,10 @@ fn describe_governance(state: &Snapshot) -> GovernanceInfo {
             .collect(),
         suspended_validators: (staking.iter_suspended_members())
             .map(|(member, first_epoch)| SuspendedValidator {
-                validator: member.clone(),
+                account: member.account,
+                stake: member.stake,
+                keys: member.keys.clone(),
+                address: member.address.clone(),
                 first_epoch,
             })
             .collect(),
