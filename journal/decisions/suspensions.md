@@ -22,4 +22,13 @@ In one locality, the first report of an absence takes 30 s, which matters only i
 **No model check.** No voting or recovery rule has changed. The simulator's model predicts every suspension from the placements, for sets of up to 160. The benchmark's and the Python checker see no placements, and check only
 the limits.
 
+**What the first runs showed.**
+
+| Run | Result |
+| --- | --- |
+| 16 generated seeds, with epochs of 2.6 or 3.5 s and short terms | Only one suspension. Reports go to the current leader every 2 s, so most epochs ended without a placement |
+| 60 fresh seeds (7,100,012 on, in steps of 16), with epochs of 5.5 s and default terms | 26 suspensions, 19 requests to resume and no violation. Two runs ended at the fault budget |
+| The manual's procedure on seven processes, with a lost disk, a key rotation and a kill during the suspension, and with a leave | It worked, but the text of `governance show` omitted the accounts, because its tables skip nested fields. The API's record is flat now |
+| The small scenario, with deaths in the epochs 0, 3, 6 and 11 | It passed, but only because the third dead validator was still a member at the fourth death. Otherwise the 30 s begin again. The deaths now overlap, and the fourth comes later |
+
 **Tests.** `crates/ledger/tests/ledger/suspension.rs`, the simulator's `suspension.rs` and its seeds of 12 modulo 16, `a_stopped_validator_is_suspended_after_a_vote_and_resumes` on processes, and `scenarios/dying_stake.toml`.
