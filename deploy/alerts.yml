@@ -8,7 +8,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: The node does not answer
+          summary: The node does not respond
           runbook: docs/operators/runbook.md#a-node-is-not-ready
       - alert: HandoffNoCommits
         expr: handoff_commit_age_seconds > 15
@@ -137,7 +137,7 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: The remote signer does not answer, so the validator does not vote
+          summary: The remote signer does not respond, so the validator does not vote
           runbook: docs/operators/runbook.md#a-remote-signer-fails
       - alert: HandoffSignerRefuses
         expr: rate(handoff_signer_refusals_total[5m]) > 0.5

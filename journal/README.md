@@ -73,6 +73,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [A light client verifies nothing without its history](decisions/light-client-requires-history.md)
 - [The light client's verifier](decisions/light-client-verifier.md)
 - [What a recovery or an export may lose, and who learns of it](decisions/lost-history.md)
+- [What the last pass over the manual and the names left](decisions/manual-and-style-of-0-6.md)
 - [The memory allocator](decisions/memory-allocator.md)
 - [Rules ask for a named feature](decisions/named-features.md)
 - [Network time](decisions/network-time.md)
@@ -141,6 +142,7 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [From the journal to the disk: each stage against its floor](measurements/execution-pipeline.md)
 - [Fault scenarios at 150 processes](measurements/fault-scenarios.md)
 - [Figures of releases 0.4.0 and 0.5.0](measurements/figures-of-0-5.md)
+- [Short fuzzing runs before release 0.6.0](measurements/fuzzing-before-0-6.md)
 - [A handoff on shared cores](measurements/handoff-on-shared-cores.md)
 - [Ten reproductions that were inconclusive on 0.5.0](measurements/inconclusive-reproductions.md)
 - [Ten million accounts and a real epoch's log](measurements/large-data.md)

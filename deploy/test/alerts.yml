@@ -144,7 +144,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: The remote signer does not answer, so the validator does not vote
+              summary: The remote signer does not respond, so the validator does not vote
               runbook: docs/operators/runbook.md#a-remote-signer-fails
       - { eval_time: 2m, alertname: HandoffSignerDown }
       - { eval_time: 5m, alertname: HandoffSignerRefuses }

@@ -148,7 +148,7 @@ impl Metrics {
         let help = "The stages of the latency of a sample of transactions";
         registry.register("transfer_stage_seconds", help, self.stages.clone());
         if let Some(link) = node.signer.as_ref().map(RemoteSigner::get_status) {
-            let help = "1 if the remote signer answers";
+            let help = "1 if the remote signer responds";
             registry.register(
                 "signer_is_connected",
                 help,
@@ -252,21 +252,21 @@ fn register_diagnosis(registry: &mut Registry, node: &Node) {
     let (late, disk) = (diagnosis.late_handoff.as_ref(), diagnosis.disk);
     let gauges = [
         ("chain_stopped_seconds", "Since the last commit of a stopped chain, or 0", Some(diagnosis.chain_stopped_for_ms.map_or(0.0, convert_to_seconds))),
-        ("missing_stake_ratio", "The part of the stake that is unheard or cannot vote", Some(diagnosis.missing_stake.0 as f64 / diagnosis.total_stake.0 as f64)),
+        ("missing_stake_ratio", "The part of the stake that is unreachable or cannot vote", Some(diagnosis.missing_stake.0 as f64 / diagnosis.total_stake.0 as f64)),
         ("is_address_unreachable", "1 if neither this validator nor another has reached its registered address", Some(diagnosis.is_address_unreachable.into())),
         ("is_validator_suspended", "1 if this node's validator is suspended", Some(diagnosis.suspension.is_some().into())),
         ("has_foreign_next_keys", "1 if this validator is rotating to keys that this node lacks", Some(diagnosis.has_foreign_next_keys.into())),
         ("is_late", "1 if the running handoff is late", Some(late.is_some().into())),
-        ("disk_available_bytes", "Free space for the data directory", disk.map(|it| it.available_bytes as f64)),
-        ("disk_total_bytes", "The size of the data directory's file system", disk.map(|it| it.total_bytes as f64)),
+        ("disk_available_bytes", "Free space for the data directory", disk.map(|disk| disk.available_bytes as f64)),
+        ("disk_total_bytes", "The size of the data directory's file system", disk.map(|disk| disk.total_bytes as f64)),
     ];
     for (name, help, value) in gauges {
         value.inspect(|value| registry.register(name, help, ConstGauge::new(*value)));
     }
-    let help = "The stake of each validator that is unheard or cannot vote";
+    let help = "The stake of each validator that is unreachable or cannot vote";
     registry.register("missing_validator_stake", help, build_stake_family(&diagnosis.missing_validators));
     let help = "The stake of each validator that a late handoff waits for";
-    registry.register("late_validator_stake", help, build_stake_family(late.map_or(&[], |it| &it.missing_validators)));
+    registry.register("late_validator_stake", help, build_stake_family(late.map_or(&[], |late| &late.missing_validators)));
 }
 
 #[rustfmt::skip]
