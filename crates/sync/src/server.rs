@@ -24,6 +24,10 @@ pub const HANDOFF_PAGE_LENGTH: usize = 256;
 
 /// About 1 Gbit/s.
 const TIME_PER_BYTE: Duration = Duration::from_nanos(8);
+/// About 4 Gbit/s, for a peer on the local network. Its traffic does not use the site's uplink.
+const LOCAL_TIME_PER_BYTE: Duration = Duration::from_nanos(2);
+/// A private address with a longer round trip is behind a tunnel or a proxy.
+const MAX_LOCAL_ROUND_TRIP: Duration = Duration::from_millis(1);
 /// About 16 MB.
 const MAX_BURST: Duration = Duration::from_millis(128);
 /// The burst of one address's part of the budget that the peers outside the validator sets share.
@@ -57,6 +61,13 @@ fn is_far_behind(request: &CatchUpRequest, snapshot: &Snapshot) -> bool {
     let snapshot_bytes = snapshot.get_application_layout().table_length as u64 * ACCOUNT_BYTES
         + snapshot.get_replay_window_bytes() as u64;
     missed_bytes > snapshot_bytes + BLOCK_PAGE_BYTES as u64
+}
+
+/// A peer can shorten its measured round trip by early pongs, so that alone does not make it local.
+fn get_time_per_byte(peer: &PublicKey, transport: &dyn Transport) -> Duration {
+    let is_local = transport.get_source(peer).is_some_and(PeerSource::is_private)
+        && transport.get_round_trip(peer).is_some_and(|time| time < MAX_LOCAL_ROUND_TRIP);
+    if is_local { LOCAL_TIME_PER_BYTE } else { TIME_PER_BYTE }
 }
 
 impl Server {
@@ -111,8 +122,8 @@ impl Server {
     ) {
         // A single peer gets the whole rate. Many leave half of it to the commit path.
         let share_count = 2 * self.budgets.count_active_budgets() as u32 - 1;
-        let cost = TIME_PER_BYTE * byte_count as u32 * share_count;
-        self.charge_cost(peer, cost, local, context);
+        let time_per_byte = get_time_per_byte(&peer.get_identity(), context.transport);
+        self.charge_cost(peer, time_per_byte * byte_count as u32 * share_count, local, context);
     }
 
     /// Charges an admitted query for the `entry_count` entries that it read.

@@ -16,6 +16,17 @@ impl From<IpAddr> for PeerSource {
     }
 }
 
+impl PeerSource {
+    /// Whether the address is a loopback or a private one, which the internet does not route.
+    pub fn is_private(self) -> bool {
+        match self.0 {
+            IpAddr::V4(address) => address.is_loopback() || address.is_private(),
+            // The prefix of the loopback address is the unspecified address.
+            IpAddr::V6(prefix) => prefix.is_unspecified() || prefix.is_unique_local(),
+        }
+    }
+}
+
 /// Returns the index of the holder that must give up its slot: the last one of the source with the
 /// most slots. With a newcomer at the end of `sources`, a tie refuses the newcomer.
 pub fn select_evicted_index(sources: impl Iterator<Item = Option<PeerSource>>) -> Option<usize> {
@@ -30,6 +41,18 @@ pub fn select_evicted_index(sources: impl Iterator<Item = Option<PeerSource>>) -
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_loopback_and_private_addresses_are_private() {
+        let is_private =
+            |address: &str| PeerSource::from(address.parse::<IpAddr>().unwrap()).is_private();
+        assert!(
+            ["127.0.0.1", "10.0.0.1", "::ffff:192.168.0.1", "::1", "fd00::1"]
+                .into_iter()
+                .all(is_private)
+        );
+        assert!(!["192.0.2.1", "::ffff:192.0.2.1", "2001:db8::1"].into_iter().any(is_private));
+    }
 
     #[test]
     fn the_source_with_the_most_slots_loses_its_last() {

@@ -142,3 +142,18 @@ fn a_request_for_a_damaged_block_gets_a_snapshot_offer() {
     let response = deliver_bytes(&mut cluster, sender, &bytes);
     assert!(matches!(response, Some(Message::Response { response: Response::Offer(_), .. })));
 }
+
+#[test]
+fn only_a_near_peer_with_a_private_address_is_served_at_four_times_the_rate() {
+    let count_chunks = |has_private_address, round_trip_ms| {
+        let mut cluster = Cluster::new(1, round_trip_ms);
+        let observer = cluster.identities[CLIENT];
+        cluster.nodes[0].transport.has_sources = has_private_address;
+        let responses = std::iter::repeat_with(|| request_chunk(&mut cluster, observer, Height(0)));
+        responses.take_while(|response| matches!(response, Response::Bytes(_))).count()
+    };
+    // A chunk costs about 1.5 ms or 0.5 ms of a burst of 128 ms.
+    assert!((70..100).contains(&count_chunks(true, 10)));
+    assert!((70..100).contains(&count_chunks(false, 0)));
+    assert!((220..300).contains(&count_chunks(true, 0)));
+}
