@@ -275,6 +275,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A former upstream displaced the pages of the present one](bugs/former-upstream-fills-page-queue.md)
 - [A frozen set of only absent members had no exit](bugs/frozen-set-of-absent-members.md)
 - [A full disk could not be pruned](bugs/full-disk-could-not-prune.md)
+- [A full disk gave up on a store that was still being verified](bugs/full-disk-outran-a-slow-store.md)
 - [The procedure for a full disk deleted entries that no archive had verified](bugs/full-disk-pruned-without-confirmation.md)
 - [A new archive could not get a trusted hash from nodes with full disks](bugs/full-disk-with-empty-archive.md)
 - [An archive could not catch up from validators with full disks](bugs/full-disk-with-lagging-archive.md)

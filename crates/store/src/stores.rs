@@ -68,6 +68,8 @@ pub(crate) struct StoreState {
     /// The number of subtrees that the log had when `unpublished` was set.
     pub examined_count: u64,
     pub verifications: BTreeMap<u64, Verification>,
+    /// Whether the verifier is downloading demanded subtrees.
+    pub is_verifying: bool,
     pub damage: BTreeMap<u64, Damage>,
     pub repair_count: u64,
 }
@@ -292,6 +294,7 @@ impl ObjectStores for Stores {
                     .then_some(groups[index]),
                 verified_ranges: join_subtrees(verified.map(|(index, _)| *index)),
                 is_reachable: state.responded_at.is_some_and(is_recent),
+                is_verifying: state.is_verifying && !state.errors.contains_key(&Task::Verifier),
                 unpublished_start: (state.find_first_unpublished())
                     .filter(|_| is_publishing)
                     .map(|index| index * SUBTREE_LENGTH),

@@ -292,7 +292,9 @@ impl Pruner {
 
         let is_complete = position == self.target_position;
         let is_unconfirmed = !is_complete && confirmed_end <= start;
-        let round_count = self.unconfirmed_round_count.saturating_add(is_round_due.into());
+        // A store's verification can take many rounds, and the timeouts of its requests limit it.
+        let is_counted = is_round_due && !self.store_reports.iter().any(|store| store.is_verifying);
+        let round_count = self.unconfirmed_round_count.saturating_add(is_counted.into());
         self.unconfirmed_round_count = if is_unconfirmed { round_count } else { 0 };
         self.error = (self.unconfirmed_round_count > MAX_UNCONFIRMED_ROUNDS)
             .then(|| self.describe_suspension(position, context));

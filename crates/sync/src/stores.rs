@@ -46,6 +46,8 @@ pub struct StoreReport {
     pub verified_ranges: Vec<Range<u64>>,
     /// Whether the store has just responded.
     pub is_reachable: bool,
+    /// Whether this node is downloading demanded entries from the store, and its last attempt has not failed.
+    pub is_verifying: bool,
     /// The first position that this node has yet to publish, unless publishing fails.
     pub unpublished_start: Option<u64>,
 }

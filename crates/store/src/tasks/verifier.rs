@@ -151,9 +151,11 @@ impl<'a> Verifier<'a> {
                 subtrees.push((index, root));
             }
         }
+        self.store.state.lock().is_verifying = !subtrees.is_empty();
         let results = map_concurrently(&subtrees, subtrees.len(), |subtree| {
             self.verify_demanded_subtree(subtree)
         });
+        self.store.state.lock().is_verifying = false;
         results.into_iter().collect::<Result<()>>()?;
         Ok(if subtrees.is_empty() { IDLE_INTERVAL } else { Duration::ZERO })
     }

@@ -43,12 +43,33 @@ fn build_report(identity: u8, copy_index: Option<usize>) -> StoreReport {
     }
 }
 
-#[test]
-fn each_policy_prunes_a_whole_subtree_only_with_its_last_report() {
+/// Returns a cluster whose first subtree is due for deletion on a node that prunes.
+fn build_cluster() -> Cluster {
     let mut cluster = Cluster::new(1, 20);
     cluster.nodes[CLIENT].transport.peers.clear();
     (0..8).for_each(|_| cluster.commit_transfers(SUBTREE_LENGTH / 8));
     cluster.run_epochs_with(&[40, 10]);
+    cluster
+}
+
+#[test]
+fn pruning_is_not_suspended_while_a_store_is_being_verified() {
+    let mut cluster = build_cluster();
+    let report = StoreReport { is_verifying: true, ..StoreReport::default() };
+    let stores = Arc::new(ScriptedStores(vec![report].into()));
+    cluster.nodes[0].synchronizer.set_stores(Some(stores.clone()));
+    cluster.enable_pruning(0, Archives::Listed(Vec::new()));
+    cluster.run_for(60_000);
+    assert_eq!(cluster.nodes[0].synchronizer.get_status().pruning_error, None);
+    stores.0.lock().unwrap()[0].is_verifying = false;
+    cluster.run_for(10_000);
+    assert!(cluster.nodes[0].synchronizer.get_status().pruning_error.is_some());
+    assert_eq!(cluster.nodes[0].storage.history.get_first_retained().0, 0);
+}
+
+#[test]
+fn each_policy_prunes_a_whole_subtree_only_with_its_last_report() {
+    let mut cluster = build_cluster();
     let [first, second] = [0, 1].map(|index| build_report(index as u8, Some(index)));
     let unverified = StoreReport { verified_ranges: Vec::new(), ..second.clone() };
     let unpublished = StoreReport { unpublished_start: Some(0), ..unverified.clone() };
