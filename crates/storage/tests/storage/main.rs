@@ -14,5 +14,6 @@ mod inspection;
 mod journal;
 mod protocol_versions;
 mod read_errors;
+mod recovery_files;
 mod shards;
 mod subtrees;
