@@ -122,6 +122,15 @@ impl Cluster {
         has_shared_cores: bool,
         change_config: impl FnOnce(&mut Config),
     ) -> Result<Self> {
+        Self::create_with_accounts(parameters, 2, has_shared_cores, change_config)
+    }
+
+    pub fn create_with_accounts(
+        parameters: Parameters,
+        load_account_count: u64,
+        has_shared_cores: bool,
+        change_config: impl FnOnce(&mut Config),
+    ) -> Result<Self> {
         let spec = NetworkSpec {
             protocol_version: Default::default(),
             application: None,
@@ -129,7 +138,7 @@ impl Cluster {
             keys: KEYS,
             parameters,
             stakes: vec![Stake(1000); 4],
-            load_account_count: 2,
+            load_account_count,
         };
         let directory = TestDirectory::create()?;
         let program = Path::new(env!("CARGO_BIN_EXE_handoff"));

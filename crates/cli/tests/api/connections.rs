@@ -29,7 +29,7 @@ fn edit_config(local: &LocalNode, change: impl FnOnce(&mut Config)) -> Result<Co
     Ok(previous)
 }
 
-async fn read_metric(node: &NodeClient, name: &str) -> Option<f64> {
+pub async fn read_metric(node: &NodeClient, name: &str) -> Option<f64> {
     let text = node.get_metrics().await.ok()?;
     text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
 }

@@ -6,25 +6,30 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use anyhow::{Context, Result, ensure};
+use handoff_client::{NodeClient, sign_action};
 use handoff_devnet::PortAllocator;
 use handoff_node::files::StoreConfig;
 use handoff_storage::SUBTREE_LENGTH;
-use handoff_types::{Action, Position};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use handoff_types::{Action, Amount, Parameters, Position, Randomness};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::{Child, Command};
+use tokio::sync::watch;
 
 use super::{
     assert_deposit_is_served, assert_read_fails, commit_subtree, edit_config, restart_node,
     wait_for_pruning,
 };
-use crate::cluster::{Cluster, SHORT_EPOCH_MS, TIMEOUT, retry_request, wait_until};
+use crate::cluster::{Cluster, KEYS, SHORT_EPOCH_MS, TIMEOUT, retry_request, wait_until};
 use crate::command::{assert_failure, run_command};
+use crate::connections::read_metric;
 use crate::health::{commit_action, has_warning, wait_for_status};
-use crate::retention::enable_pruning;
+use crate::retention::{enable_pruning, stop_node};
 
 /// The proxy ends a connection after this many bytes from the node, while it cuts uploads.
 const MAX_UPLOAD_BYTES: u64 = 4 << 20;
+/// It is enough for a snapshot offer, and less than one whole chunk of balances.
+const MAX_LIMITED_PEER_BYTES: u64 = 128 << 10;
 
 fn read_variable(name: &str) -> Result<String> {
     std::env::var(name).with_context(|| format!("{name} is not set: run scripts/test-s3.sh"))
@@ -92,11 +97,16 @@ impl Server {
         Ok(output.stdout)
     }
 
+    /// Returns those of the first 1,000 paths that contain `text`.
+    async fn list_paths(&self, text: &str) -> Result<Vec<String>> {
+        let listing = String::from_utf8(self.send_request("GET", "", None).await?)?;
+        let keys = listing.split("<Key>").filter_map(|rest| Some(rest.split_once("</Key>")?.0));
+        Ok(keys.filter(|key| key.contains(text)).map(|key| format!("/{key}")).collect())
+    }
+
     /// Returns the path of the first subtree's object.
     async fn find_subtree_path(&self) -> Result<Option<String>> {
-        let listing = String::from_utf8(self.send_request("GET", "", None).await?)?;
-        let mut keys = listing.split("<Key>").filter_map(|rest| Some(rest.split_once("</Key>")?.0));
-        Ok(keys.find(|key| key.contains("/log/000000/")).map(|key| format!("/{key}")))
+        Ok(self.list_paths("/log/000000/").await?.into_iter().next())
     }
 
     async fn wait_for_object(&self, path: &str, expected: &[u8]) -> Result<()> {
@@ -141,6 +151,41 @@ impl UploadProxy {
                 client_writer.shutdown().await
             });
         }
+    }
+}
+
+/// If `is_limited` is true at the call, the bytes after [`MAX_LIMITED_PEER_BYTES`] wait until it is false.
+async fn copy_limited_bytes(
+    mut reader: impl AsyncRead + Unpin,
+    mut writer: impl AsyncWrite + Unpin,
+    mut is_limited: watch::Receiver<bool>,
+) -> Result<u64> {
+    if *is_limited.borrow() {
+        let mut prefix = (&mut reader).take(MAX_LIMITED_PEER_BYTES);
+        if tokio::io::copy(&mut prefix, &mut writer).await? == MAX_LIMITED_PEER_BYTES {
+            is_limited.wait_for(|is_limited| !is_limited).await?;
+        }
+    }
+    Ok(tokio::io::copy(&mut reader, &mut writer).await?)
+}
+
+async fn forward_peer_connections(
+    listener: TcpListener,
+    address: std::net::SocketAddr,
+    is_limited: watch::Receiver<bool>,
+) -> Result<()> {
+    loop {
+        let (is_limited, (mut client, _)) = (is_limited.clone(), listener.accept().await?);
+        tokio::spawn(async move {
+            let mut server = TcpStream::connect(address).await?;
+            [&client, &server].into_iter().try_for_each(|stream| stream.set_nodelay(true))?;
+            let ((client_reader, client_writer), (server_reader, server_writer)) =
+                (client.split(), server.split());
+            tokio::select! {
+                result = copy_limited_bytes(client_reader, server_writer, is_limited.clone()) => result,
+                result = copy_limited_bytes(server_reader, client_writer, is_limited) => result,
+            }
+        });
     }
 }
 
@@ -287,5 +332,85 @@ async fn one_bucket_is_one_copy_and_a_leavers_disk_is_removable_only_with_two() 
         run_command(directory, &format!("{arguments} 120"), 0).await?["is_disk_removable"],
         true
     );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it needs MinIO, which scripts/test-s3.sh installs"]
+async fn an_empty_disk_starts_from_a_damaged_snapshot_in_a_bucket_and_the_differences_of_peers()
+-> Result<()> {
+    const ACCOUNT_COUNT: u64 = 1_000_000;
+    const STATE_BYTES: u64 = 48 * ACCOUNT_COUNT;
+    let parameters = Parameters {
+        epoch_duration_ms: SHORT_EPOCH_MS,
+        checkpoint_interval_ms: 200,
+        ..Default::default()
+    };
+    let cluster = Cluster::create_with_accounts(parameters, ACCOUNT_COUNT, true, |_| {})?;
+    let (mut ports, is_limited) = (PortAllocator::default(), watch::Sender::new(false));
+    let server = Server::create(cluster.directory.path().join("server"), &mut ports).await?;
+    for local in &cluster.nodes {
+        let listener = TcpListener::bind(&local.node.peer_address).await?;
+        let address = ports.allocate_address()?;
+        tokio::spawn(forward_peer_connections(listener, address, is_limited.subscribe()));
+        edit_config(local, |config| {
+            (config.listen_address, config.stores) =
+                (address, vec![server.build_config("s3://bucket")]);
+        })?;
+    }
+    cluster.local.start_nodes(TIMEOUT).await?;
+    wait_until(async || {
+        server.list_paths("/snapshots/").await.is_ok_and(|paths| !paths.is_empty())
+    })
+    .await?;
+    let paths = server.list_paths("/chunks/").await?;
+    for path in &paths[..5] {
+        let mut bytes = server.send_request("GET", path, None).await?;
+        *bytes.last_mut().context("a chunk is empty")? ^= 1;
+        server.send_request("PUT", path, Some(&bytes)).await?;
+    }
+    for path in &paths[5..10] {
+        server.send_request("DELETE", path, None).await?;
+    }
+
+    // These transfers outdate chunks throughout the stored snapshot.
+    let (chain_id, randomness) = (&cluster.local.network.chain_id, &mut Randomness::from_seed(1));
+    let balances = KEYS.iter_balances(cluster.nodes.len(), ACCOUNT_COUNT).step_by(20_000);
+    let accounts = Vec::from_iter(balances.map(|(account, _)| account));
+    let transfers = Vec::from_iter(accounts.iter().zip(1..).map(|(&recipient, amount)| {
+        let action =
+            Action::Transfer { recipient, amount: Amount(amount), reference: String::new() };
+        sign_action(chain_id, &KEYS.derive_load_key(0), action, randomness)
+    }));
+    cluster.client.submit_batch(&transfers).await.into_iter().collect::<Result<Vec<_>, _>>()?;
+
+    // On loopback the peers would often finish first, so no chunk of theirs arrives before the store's.
+    let (local, node) = (&cluster.nodes[3], cluster.get_node(3));
+    stop_node(local).await?;
+    std::fs::remove_dir_all(&local.data_directory)?;
+    let log_length = std::fs::read_to_string(local.get_log_path())?.len();
+    is_limited.send_replace(true);
+    local.start_process().await?;
+    let metric = format!(
+        "handoff_store_read_bytes_total{{store={:?}}}",
+        server.build_config("s3://bucket").format_name()
+    );
+    wait_until(async || read_metric(node, &metric).await > Some(0.7 * STATE_BYTES as f64)).await?;
+    is_limited.send_replace(false);
+    wait_for_status(node, |status| status.is_ready).await?;
+
+    let log = std::fs::read_to_string(local.get_log_path())?.split_off(log_length);
+    let downloads = log.lines().filter(|line| line.contains("catch_up"));
+    let byte_counts =
+        downloads.filter_map(|line| line.split_once("byte_count=")?.1.split(' ').next());
+    let peer_bytes = byte_counts.map(str::parse::<u64>).sum::<Result<u64, _>>()?;
+    assert!((1..STATE_BYTES * 2 / 3).contains(&peer_bytes), "{peer_bytes}\n{log}");
+    for account in accounts {
+        let read_balance = async |node: &NodeClient| {
+            retry_request(async || node.get_balance(&account, None).await).await
+        };
+        let expected = read_balance(cluster.get_node(0)).await?.balance;
+        assert_eq!(read_balance(node).await?.balance, expected);
+    }
     Ok(())
 }
