@@ -5,8 +5,10 @@ use std::time::{Duration, Instant};
 
 use handoff_storage::{History, StorageError};
 
-/// This leaves half of a report's 10 s to the loading of the state.
-const TIME_LIMIT: Duration = Duration::from_secs(5);
+/// The disk, and then the stores, each get half of what remains of this time since the command began.
+const TIME_LIMIT: Duration = Duration::from_secs(8);
+/// A large state can take all of [`TIME_LIMIT`] to load.
+const MIN_VERIFICATION_TIME: Duration = Duration::from_secs(1);
 /// Several reads at a time are required to reach an SSD's bandwidth.
 const THREAD_COUNT: usize = 8;
 const BATCH_LENGTH: u64 = 1 << 16;
@@ -14,15 +16,16 @@ const BATCH_LENGTH: u64 = 1 << 16;
 /// How much of the log a report reads.
 #[derive(Clone, Copy)]
 pub enum LogVerification {
-    /// The newest entries, for a fixed time.
+    /// The newest entries, for a limited time.
     Newest,
     All,
 }
 
 impl LogVerification {
     /// Returns a function that tells whether a further batch is to be read.
-    pub(crate) fn start_timer(self) -> impl Fn() -> bool + Sync {
-        let deadline = Instant::now() + TIME_LIMIT;
+    pub(crate) fn start_timer(self, opened_at: Instant) -> impl Fn() -> bool + Sync {
+        let remaining = TIME_LIMIT.saturating_sub(opened_at.elapsed());
+        let deadline = Instant::now() + MIN_VERIFICATION_TIME.max(remaining / 2);
         move || matches!(self, Self::All) || Instant::now() < deadline
     }
 }

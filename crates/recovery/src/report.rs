@@ -1,16 +1,18 @@
 //! What one stopped node holds. A report contains no secret.
 
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_crypto::hash_parts;
+use handoff_crypto::{CryptoError, ThresholdBatchItem, hash_parts, verify_threshold_signatures};
 use handoff_engine::TuningProfile;
 use handoff_signer::Seal;
+use handoff_store::CopyIds;
 use handoff_types::{
-    Block, Certificate, ChainHead, ChainId, Checkpoint, Epoch, EpochKey, Generation, Genesis, Hash,
-    Height, Lineage, Parameters, ProtocolVersion, PublicKey, Round, SafetyRecord, SignedHandoff,
-    Term, ValidatorSet, VoteDomains, encode, hex_encoded,
+    Block, Certificate, ChainHead, ChainId, Checkpoint, Epoch, Generation, Genesis, Hash, Height,
+    Lineage, Parameters, ProtocolVersion, PublicKey, Randomness, Round, SafetyRecord,
+    SignedHandoff, Term, ValidatorSet, VoteDomains, encode, hex_encoded,
 };
 use serde::{Deserialize, Serialize};
 
@@ -39,8 +41,8 @@ pub struct Report {
     pub(crate) unverified_log_ranges: Vec<Range<u64>>,
     /// The positions that the node lacks, and has verified in one of its object stores.
     pub(crate) store_ranges: Vec<Range<u64>>,
-    /// The other such positions that a store lists, with no known damage.
-    pub(crate) unverified_store_ranges: Vec<Range<u64>>,
+    /// The identifiers of each store, with the other such positions that it lists. `nonce` is the disk's.
+    pub(crate) unverified_store_ranges: Vec<(CopyIds, Vec<Range<u64>>)>,
     /// Why a store may hold more than that.
     pub store_errors: Vec<String>,
     /// Whether the next epoch's transcript has committed, after which the switch is certain.
@@ -133,19 +135,37 @@ impl DiskState {
         round.get_term().max(record.abandoned_term)
     }
 
+    /// Uses batches and all cores, because the chain is stopped meanwhile.
+    fn verify_handoffs(&self, chain_id: ChainId, genesis: &Genesis) -> Result<(), String> {
+        let statements = self.handoffs.iter().map(|signed| &signed.statement);
+        let messages =
+            Vec::from_iter(statements.clone().map(|statement| statement.encode_message()));
+        let first_key = genesis.transcript.get_group_key();
+        let keys = [&first_key].into_iter().chain(statements.map(|statement| &statement.group_key));
+        let items =
+            self.handoffs.iter().zip(&messages).zip(keys).zip(0..).map(
+                |(((SignedHandoff { signature, .. }, message), group_key), epoch)| {
+                    ThresholdBatchItem { epoch, group_key, message, signature }
+                },
+            );
+        let thread_count = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        let (items, randomness) = (Vec::from_iter(items), &mut Randomness::from_os());
+        verify_threshold_signatures(&chain_id.0, &items, thread_count, randomness).map_err(
+            |error| match error {
+                CryptoError::InvalidBatchItem { index, cause } => {
+                    format!("the handoff to epoch {}: {cause}", index + 1)
+                }
+                error => format!("the handoffs: {error}"),
+            },
+        )
+    }
+
     /// Verifies the handoffs from `genesis`, and that they name the sets of the live epochs.
     pub fn verify_validators(&self, genesis: &Genesis) -> Result<(), String> {
         let session = genesis.spec.build_session().map_err(|error| error.to_string())?;
-        let (chain_id, group_key) = (session.chain_id, genesis.transcript.get_group_key());
-        let mut key = EpochKey { chain_id, epoch: Epoch(0), group_key };
+        self.verify_handoffs(session.chain_id, genesis)?;
         let mut set_hashes = vec![session.recipients.get_hash()];
-        for SignedHandoff { statement, signature } in &self.handoffs {
-            let epoch = key.epoch.next();
-            key.verify(&statement.encode_message(), signature)
-                .map_err(|error| format!("the handoff to epoch {epoch}: {error}"))?;
-            key = EpochKey { chain_id, epoch, group_key: statement.group_key };
-            set_hashes.push(statement.validator_set_hash);
-        }
+        set_hashes.extend(self.handoffs.iter().map(|signed| signed.statement.validator_set_hash));
         let mut actual = vec![self.validators.get_hash()];
         let next = self.next_validators.as_ref().filter(|_| self.has_committed_switch());
         actual.extend(next.map(|set| set.get_hash()));

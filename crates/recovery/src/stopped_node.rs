@@ -9,7 +9,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use handoff_chain::{Application, Chain};
 use handoff_engine::{WitnessStore, read_lineage, read_states, suspend_voting};
@@ -60,6 +60,7 @@ pub struct StoppedNode {
     recovered: Recovered,
     pub(crate) chain: Chain,
     initial_checkpoint: Option<Checkpoint>,
+    opened_at: Instant,
 }
 
 impl StoppedNode {
@@ -74,6 +75,7 @@ impl StoppedNode {
         config: Config,
         allows_placeholder: bool,
     ) -> Result<Self, RecoveryError> {
+        let opened_at = Instant::now();
         let genesis = read_application_genesis::<A>(&config.genesis_file)?;
         let path = &config.data_directory;
         create_directories(path).map_err(|error| FileError::from_write_error(path, error))?;
@@ -92,7 +94,7 @@ impl StoppedNode {
             randomness,
         )?;
         let initial_checkpoint = initial_state.map(|state| state.compute_checkpoint());
-        Ok(Self { config, genesis, storage, recovered, chain, initial_checkpoint })
+        Ok(Self { config, genesis, storage, recovered, chain, initial_checkpoint, opened_at })
     }
 
     fn get_nonce_path(&self) -> PathBuf {
@@ -244,13 +246,17 @@ impl StoppedNode {
             }
         };
         let log_size = self.chain.get_log_size();
-        let has_time = verification.start_timer();
+        let has_time = verification.start_timer(self.opened_at);
         let first_verified = verify_log(&self.storage.history, log_size, &has_time)?;
         restore_owner(&self.config)?;
         let (identity_keys, held) = (self.list_identities()?, self.list_log_ranges()?);
         let absent = list_uncovered_ranges(0..log_size, &held);
         let inventory = match open_stored_log(&self.config, &self.genesis, &self.storage) {
-            Ok(Some(log)) => log.take_inventory((&absent, log_size), verification.start_timer()),
+            Ok(Some(log)) => log.take_inventory(
+                (&absent, log_size),
+                nonce,
+                verification.start_timer(self.opened_at),
+            ),
             result => Inventory { errors: Vec::from_iter(result.err()), ..Inventory::default() },
         };
         let mut report = Report {

@@ -5,6 +5,7 @@
 //! also begins a generation, which retires every group key that may have signed that part.
 
 mod consistency;
+mod copies;
 mod coverage;
 mod evidence;
 mod generation;
