@@ -1,5 +1,6 @@
 //! Settings and measurements of the whole process.
 
+use std::path::Path;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -10,6 +11,8 @@ const BACKGROUND_NICENESS: i32 = 10;
 const FILE_LIMIT: u64 = 1 << 20;
 /// The descriptors that no connection may take: for storage, the key file and the runtimes.
 const RESERVED_DESCRIPTORS: u64 = 128;
+/// About 20 million accounts.
+const MIN_LARGE_STATE_BYTES: u64 = 1 << 30;
 
 /// How long a process that ends waits for a write to its standard output or standard error.
 const OUTPUT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -101,6 +104,22 @@ fn set_scheduling_policy(policy: i32, time_slice: Duration) {
     if status != 0 {
         let error = std::io::Error::last_os_error();
         tracing::warn!(%error, policy, "cannot set the scheduling policy of a thread");
+    }
+}
+
+/// Makes glibc extend a thread's heap by 64 MiB at a time, if `snapshot_directory` holds a large state.
+///
+/// By default it calls `mprotect` for each page, and the threads that load a snapshot then wait for one
+/// lock. A small state keeps the default, with which a heap also shrinks
+/// (`journal/measurements/large-states.md`).
+pub(crate) fn configure_heap_growth(snapshot_directory: &Path) {
+    let entries = snapshot_directory.read_dir().into_iter().flatten().flatten();
+    let byte_count: u64 = entries.filter_map(|entry| Some(entry.metadata().ok()?.len())).sum();
+    if byte_count >= MIN_LARGE_STATE_BYTES {
+        // SAFETY: the call takes no pointer, and locks the allocator's state.
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        #[allow(unsafe_code, reason = "no safe crate wraps this function")]
+        let _ = unsafe { libc::mallopt(libc::M_TOP_PAD, 64 << 20) };
     }
 }
 

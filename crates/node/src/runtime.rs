@@ -358,6 +358,7 @@ fn load_engine<A: Application>(
     stores: Option<Arc<handoff_store::Stores>>,
 ) -> Result<(Engine, Arc<WitnessFiles>), NodeError> {
     tracing::info!(data_directory = %config.data_directory.display(), "loading the state");
+    process::configure_heap_growth(&config.data_directory.join("snapshots"));
     let balances_error = Cell::new(None);
     let load_balances = || {
         read_balances(&config.balances_file).map_err(|error| {
