@@ -18,11 +18,48 @@ The validator's peak was 13.48 GiB. At 80,000/s a held version of the state grow
 On a machine with a load average of 100, the same genesis load took 176 s with the same peak, and left 10.9 GiB. The first base of 9.6 GB took 23 s there, and an increment of 25 MB 3.6 s.
 At 12,000/s the thread that computes roots used 13 to 23% of a core.
 
+## Two runs with a faster local peer
+
+Both had all files on a tmpfs, a raised priority and a load average of 140 to 250. The program served a local peer at up to 500 MB/s, and had the separate thread for state roots that is described below.
+The second run started the observer's last two processes with `MALLOC_TOP_PAD_=67108864`. A node now makes the same setting with `mallopt`, which was not measured at this size. With 30 million accounts it loads in 0.8 to 1.0 s, with and without the variable. P1 to P5 held over 7.9 million entries in each run.
+
+| | First run | Second run |
+| --- | --- | --- |
+| Genesis | 38.9 s | 37.2 s |
+| Empty disk; its download | 30.8 s; 25.5 s | 32.1 s; 25.7 s |
+| Restart at 12,000/s; loading its snapshot | 19.0 s; 15.7 s | 8.1 s; 6.5 s |
+| Catch-up by 0.9 GB of differences; loading its snapshot | 27.8 s; 16.5 s | 16.5 s; 5.9 s |
+| The observer's peak | 14.23 GiB | 14.16 GiB |
+| Longest gate, at 80,000/s | 1.09 s | 1.16 s |
+
+**The load waited for a lock.** With 50 million accounts it took 9 s of CPU time, and used 2.5 of 32 cores for most of its 3.7 s. The profile showed the kernel's `osq_lock` and `rwsem_spin_on_owner`. glibc extends a thread's heap
+with one `mprotect` for each page, which takes the lock of the address space, and on a busy machine its holder is often preempted. These are three alternating runs at a load average of 230:
+
+| glibc's setting | Load, s | System time, s | Peak, MiB |
+| --- | --- | --- | --- |
+| Default | 3.66, 3.93, 4.15 | 3.7 to 4.1 | 3,206 |
+| **A top pad of 64 MiB** | 1.16, 1.43, 1.28 | 2.5 to 2.7 | 3,207 |
+| That, and huge pages | 1.07, 1.16, 1.09 | 1.1 to 1.2 | 3,243 |
+
+Huge pages need an environment variable, and add little. The pad stops a heap from shrinking and fixes the threshold for `mmap`, so only a node whose snapshots have 1 GiB sets it.
+
+**The restore** of 8 million entries between processes (`scripts/benchmark-restore.sh`, load average 200) made 1.57, 1.70 and 1.61 million entries/s with the old rate limit. With the new one it made 1.40, 1.41 and 1.59, and later 1.72, 1.90 and 1.95.
+So the limit was not the bound. In 3.3 s the sync thread ran for 1.7 s and waited for a core for 1.6 to 1.9 s. An idle machine may therefore reach the target, which is unmeasured.
+
 ## An open problem: gates without idle CPU time
 
-The script's later runs with 10 and 20 million accounts had the ordinary priority, at load averages of 180 to 370 and beside work of a higher priority. Single gates took 13 to 53 s, and both runs failed when one exceeded 60 s.
-So the script has not yet passed to its end. State roots and the DKG share one low-priority thread, and a root grows with the time since the last one. I suspect that each step of the DKG then waits for a
-long root, and did not trace it. The idle machine kept its epochs of 10 s at 80,000 transfers/s. A thread of its own for roots would leave only the epoch's first checkpoint on the gate.
+State roots and the DKG share one low-priority thread, and a root grows with the time since the last one. With 10 and 20 million accounts at the ordinary priority and load averages of 180 to 370, single gates took 13 to 53 s,
+and two runs failed when one exceeded 60 s. An idle machine kept its epochs of 10 s at 80,000 transfers/s.
+
+An experiment moved the roots to an actor of their own at the normal priority. One pair of simultaneous runs had 10 million accounts and a load average above 200:
+
+| Roots | Gates in 270 s, in s |
+| --- | --- |
+| With the DKG | 0.3, 16.0, 11.9, 50.7, 0.04, 1.2, 7.3 |
+| In their own actor | 13 gates, with a median of 2.4 and at most 11.4 |
+
+It is not merged. A further actor changes the order of events for every seed, and two of the first 186 simulator tests then failed: a vote audit took more than its two minutes, and an expected failure did not occur.
+Both seem to depend on the leader schedule, but neither was traced, and the other tests did not run.
 
 ## 20 million accounts
 
