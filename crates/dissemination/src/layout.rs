@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use handoff_crypto::hash_parts;
 use handoff_types::Hash;
 
+use crate::erasure_decoder::restore_data_shards;
+
 /// A payload of at most this size is a single shard, since more messages would cost more than the
 /// bytes that they save.
 const MAX_UNCODED_BYTES: usize = 24 << 10;
@@ -52,17 +54,15 @@ impl Layout {
         shards
     }
 
-    /// `data` holds `data_count` shards of either kind, by index. A Byzantine leader's shards need
+    /// `shards` holds `data_count` shards of either kind, by index. A Byzantine leader's shards need
     /// not be consistent, so the header's hash must confirm the result.
-    pub fn decode_shards(&self, mut data: BTreeMap<usize, Vec<u8>>) -> Option<Vec<u8>> {
-        let Self { payload_bytes, data_count, parity_count, .. } = *self;
-        let parity = data.split_off(&data_count);
-        if data.len() < data_count {
-            let known = data.iter().map(|(index, shard)| (*index, shard));
-            let parity = parity.iter().map(|(index, shard)| (index - data_count, shard));
-            data.extend(reed_solomon_simd::decode(data_count, parity_count, known, parity).ok()?);
+    pub fn decode_shards(&self, mut shards: BTreeMap<usize, Vec<u8>>) -> Option<Vec<u8>> {
+        let Self { payload_bytes, data_count, parity_count, shard_bytes } = *self;
+        if shards.range(..data_count).count() < data_count {
+            let counts = (data_count, parity_count);
+            shards.extend(restore_data_shards(&shards, counts, shard_bytes).ok()?);
         }
-        let mut payload = data.into_values().collect::<Vec<_>>().concat();
+        let mut payload = shards.into_values().take(data_count).collect::<Vec<_>>().concat();
         payload.truncate(payload_bytes);
         Some(payload)
     }
@@ -70,4 +70,30 @@ impl Layout {
 
 pub(crate) fn hash_shard(shard: &[u8]) -> Hash {
     hash_parts(&[shard])
+}
+
+#[cfg(test)]
+mod tests {
+    use handoff_types::Randomness;
+
+    use super::*;
+
+    #[test]
+    fn every_sufficient_subset_of_every_layout_restores_the_payload() {
+        let mut randomness = Randomness::from_seed(1);
+        for data_count in MIN_DATA_SHARDS..=MAX_DATA_SHARDS {
+            let layout = Layout::new(data_count * TARGET_SHARD_BYTES - 101);
+            assert_eq!(layout.data_count, data_count);
+            let payload =
+                Vec::from_iter((0..layout.payload_bytes).map(|_| randomness.sample_u64() as u8));
+            let shards = layout.encode_shards(payload.clone());
+            for mask in 0..1_usize << shards.len() {
+                let subset = shards.iter().enumerate().filter(|(index, _)| mask >> index & 1 == 1);
+                let subset = subset.map(|(index, shard)| (index, shard.clone())).collect();
+                let expected = (mask.count_ones() as usize >= data_count).then_some(&payload);
+                let actual = layout.decode_shards(subset);
+                assert!(actual.as_ref() == expected, "{data_count} data shards, mask {mask:b}");
+            }
+        }
+    }
 }

@@ -8,6 +8,7 @@
 
 mod assembler;
 mod compression;
+mod erasure_decoder;
 mod erasure_tables;
 mod fetcher;
 mod layout;
