@@ -29,6 +29,8 @@ pub struct ExecutedBlock {
     pub entries: Vec<LogEntry>,
     pub ids: Vec<TransactionId>,
     pub leaf_hashes: Vec<Hash>,
+    /// The sum of [`LogEntry::count_application_bytes`], which other threads would read from cold memory.
+    pub application_bytes: usize,
     /// The state after the last block of an epoch, or after the first block of a checkpoint interval.
     pub checkpoint: Option<Snapshot>,
 }
@@ -130,7 +132,8 @@ impl Chain {
             _ => {}
         }
         let checkpoint = has_checkpoint.then(|| self.take_snapshot());
-        ExecutedBlock { head, entries, ids, leaf_hashes, checkpoint }
+        let application_bytes = entries.iter().map(LogEntry::count_application_bytes).sum();
+        ExecutedBlock { head, entries, ids, leaf_hashes, application_bytes, checkpoint }
     }
 }
 

@@ -61,9 +61,7 @@ impl QueuedInput for PayloadInput {
 }
 
 fn estimate_executed_bytes(block: &ExecutedBlock) -> usize {
-    let application_bytes: usize =
-        block.entries.iter().map(LogEntry::count_application_bytes).sum();
-    RECORD_BYTES + block.entries.len() * LOG_ENTRY_BYTES + application_bytes
+    RECORD_BYTES + block.entries.len() * LOG_ENTRY_BYTES + block.application_bytes
 }
 
 impl QueuedInput for JournalInput {
