@@ -17,12 +17,12 @@ use rand::RngExt;
 use rand_distr::{Exp1, Zipf};
 use rayon::prelude::{IntoParallelIterator, ParallelIterator};
 use serde::Deserialize;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use crate::distribution::check_exponent;
 use crate::load_key::LoadKey;
-use crate::workers::{Worker, start_workers};
+use crate::workers::Dispatcher;
 use crate::{
     Event, EventKind, Generator, Network, Percentiles, Submission, SubmissionKind, derive_generator,
 };
@@ -147,6 +147,9 @@ struct Arrival {
     nonce: Nonce,
     is_resubmitted: bool,
 }
+
+/// The arrivals that share a request, and their part of the limit on the transfers in flight.
+type Request = (Vec<Arrival>, OwnedSemaphorePermit);
 
 /// The rate from `time_us` on. `None` ends the load.
 struct RateChange {
@@ -423,8 +426,8 @@ impl Load {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
         let (sender, receiver) = oneshot::channel();
         let request_rate = self.settings.get_max_rate() / self.settings.batch_size as f64;
-        let workers = start_workers(&self.network, request_rate)?;
-        let generate = self.generate_arrivals(workers, start_us, changes);
+        let dispatcher = Dispatcher::start(&self.network, request_rate)?;
+        let generate = self.generate_arrivals(dispatcher, start_us, changes);
         let run = move || sender.send(runtime.block_on(generate));
         std::thread::Builder::new().name("arrivals".into()).spawn(run)?;
         Ok(receiver)
@@ -432,7 +435,7 @@ impl Load {
 
     async fn generate_arrivals(
         self: Arc<Self>,
-        workers: Vec<Worker>,
+        mut dispatcher: Dispatcher<Request>,
         start_us: u64,
         mut changes: mpsc::UnboundedReceiver<RateChange>,
     ) -> Result<()> {
@@ -444,10 +447,20 @@ impl Load {
             derive_generator(self.network.keys.seed, "load", self.share_index.into());
         let (mut time_us, mut rate) = (start_us as f64, Some(self.settings.rate));
         let (mut next_change, mut batch) = (None, Vec::new());
-        let mut workers = workers.iter().cycle();
+        let load = self.clone();
+        let send_request = move |client, (arrivals, permit): Request| {
+            let load = load.clone();
+            async move {
+                load.submit_arrivals(&client, arrivals).await;
+                drop(permit);
+            }
+        };
         while let Some(current_rate) = rate {
             let arrival_us = time_us + 1e6 * generator.sample::<f64, _>(Exp1) / current_rate;
             if next_change.is_none() {
+                if current_rate == 0.0 || arrival_us.ceil() as u64 > clock.get_time_us() {
+                    dispatcher.spawn_requests(&send_request);
+                }
                 next_change = tokio::select! {
                     biased;
                     change = changes.recv() => Some(change.context("the load was cancelled")?),
@@ -466,15 +479,13 @@ impl Load {
             }
             if !batch.is_empty() {
                 let permit = in_flight.clone().acquire_many_owned(batch.len() as u32).await?;
-                let (load, arrivals) = (self.clone(), std::mem::take(&mut batch));
-                let worker = workers.next().context("the load has no worker")?;
-                let client = worker.client.clone();
-                worker.handle.spawn(async move {
-                    load.submit_arrivals(&client, arrivals).await;
-                    drop(permit);
-                });
+                let transfer_count = batch.len();
+                if dispatcher.add_request((std::mem::take(&mut batch), permit), transfer_count) {
+                    dispatcher.spawn_requests(&send_request);
+                }
             }
         }
+        dispatcher.spawn_requests(&send_request);
         drop(in_flight.acquire_many(in_flight_limit).await?);
         Ok(())
     }
