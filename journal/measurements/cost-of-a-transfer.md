@@ -32,6 +32,28 @@ The three changes are in one build, and mostly affect different threads.
 - **The payload thread.** Its time is mostly cache misses. A stream's entries were separate allocations, and a lane was one ring that grew by copying. A lock or an atomic operation between two
   look-ups made each wait for the previous miss.
 
+## The replica's thread
+
+A follower that receives a parity shard among its first decodes the block. The library then evaluates the erasure locator at all 65,536 field elements, which was 0.9% of the profile, although
+a block has at most 12 shards. The locator is now evaluated at those alone, and a test decodes every subset of every layout. The shards are unchanged. In the same build, the mailboxes stopped
+reading each log entry of an executed block to estimate its size, which was 0.3% of the profile on this thread and 0.3% on others.
+
+| Hot, three more rounds | Before any change | With the three above | With these two |
+| --- | --- | --- | --- |
+| Replica | 1,398, 1,374, 1,406 | 1,442, 1,402, 1,396 | 1,174, 1,178, 1,216 |
+| Indexer, as a control | 154, 151, 156 | 160, 158, 153 | 151, 140, 140 |
+| **The node** | 10,500, 10,100, 10,500 | 9,700, 9,300, 9,500 | **8,900, 8,600, 9,000** |
+
+The last build also has other commits, and threads that neither change touches gained 3 to 8%. So only about half of the node's last step is due to these two.
+
+## Single requests
+
+At 30,000/s, a request takes 62 to 70 µs of an HTTP thread, before and after these changes. Of that, 22% are signatures in batches of a few, 21% HTTP/2 and its headers, 18% the kernel, 10% tokio
+and 9% the allocator. No function outside the signatures has over 2.5%. The harness takes 76 to 90 µs, more than the node, and under this load it offered only 40,000/s on 16 cores.
+
+The harness woke a worker for each request. It now hands over those of a timer tick together, which took its generator's thread from 3,671 and 4,247 ns for a request to 2,817 and 3,206.
+Whether that thread was the limit on an idle machine, where a wake-up costs more, is not measured.
+
 ## What did not help
 
 | Attempt | Measure | Without | With |
@@ -40,3 +62,16 @@ The three changes are in one build, and mostly affect different threads.
 | mimalloc 2.0 | The node at 30,000 single requests/s | 31,600, 32,300 | 33,800, 32,400 |
 | glibc without fast bins | The same | | 32,000, 31,200 |
 | That, and 1,000 chunks in each thread's cache | The same | | 32,700, 32,900, and 80 MiB more |
+| glibc with fixed thresholds of 1 MiB for `mmap` and 2 MiB for trimming | MiB, and the node's ns, at 150,000 of 450,000 offered transfers/s. One run | 241; 10,500 | 212; 11,700 |
+| The same with 4 MiB for both | The same | | 236; 10,900 |
+| `vpmullq` in place, against a false dependency on Intel's cores | µs for a signature in batches of 1,024 | 2.4, 2.6, 3.1 | 2.3, 2.9, 3.6 |
+| A shift and three additions instead of `vpmullq` | The same | | 2.3, 2.9, 3.4 |
+
+Three arenas gave 226 MiB at no cost in CPU time. They are still not the default, since a thread of low priority could be preempted with an arena's lock.
+
+## Not built
+
+- **Keeping the short interval after a small block among full ones.** It might steady the block sizes at the peak. The peak rate of equal runs varied from 150,000 to 175,000/s, which hides any gain.
+- **A leader that collects a whole job before it verifies.** A signature costs about 4.5 µs in a batch of 100 and 2.6 in one of 1,024. A leader that lacks CPU time already has large batches, and four
+  validators send them anyway, so only a run on separate machines could show a gain.
+- **Hashing a payload's received bytes.** It would save a follower 0.6%, but safety would then depend on every accepted encoding being canonical.
