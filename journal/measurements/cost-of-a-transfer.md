@@ -46,6 +46,8 @@ reading each log entry of an executed block to estimate its size, which was 0.3%
 
 The last build also has other commits, and threads that neither change touches gained 3 to 8%. So only about half of the node's last step is due to these two.
 
+**No higher peak is shown.** In one pair of `batches.toml`, at load averages of 196 and 287, the old program committed 179,701/s at 9.9 µs, and the new one 180,534/s at 8.9.
+
 ## Single requests
 
 At 30,000/s, a request takes 62 to 70 µs of an HTTP thread, before and after these changes. Of that, 22% are signatures in batches of a few, 21% HTTP/2 and its headers, 18% the kernel, 10% tokio
