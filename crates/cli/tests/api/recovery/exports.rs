@@ -51,6 +51,9 @@ async fn a_stopped_node_exports_its_sets_and_balances() -> Result<()> {
 async fn a_failed_export_leaves_no_file_and_can_be_repeated() -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     cluster.commit_transfers(0..1).await?;
+    // Another node may have acknowledged the transfer. After this read barrier, node 0 has it too.
+    let recipient = KEYS.derive_load_key(1).get_public_key();
+    retry_request(async || cluster.get_node(0).get_account(&recipient).await).await?;
     cluster.local.stop_nodes().await?;
 
     let directory = &cluster.nodes[0].directory;
