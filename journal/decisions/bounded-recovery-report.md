@@ -20,12 +20,14 @@ may have committed, and it alone makes `apply` require `--accept-loss`. So one t
 A report of 1.05 million entries on a tmpfs took 1.1 s and verified all of them, at a load average of 230. Opening a directory of 300,000 segments for a report took 0.09 s. No log here was long enough to reach the limit, which a unit test covers.
 The time to load the account state is not bounded by this change.
 
-## Two unread copies count
+## Two unread copies do not count
 
-With that rule no plan of an old chain was `is_lossless`, so the field said nothing where it matters. Pruning already deletes an entry once two independent copies exist, and a plan now uses the same standard: an entry counts
-if it is verified, or if two copies list it without known damage. The price is that `is_lossless` can be true although both copies have undetected damage. `--verify-all` still reads everything.
+With that rule no plan of an old chain is `is_lossless` without `--verify-all`. Commit `22a1515d` therefore counted an entry that two independent copies list without known damage, which is the standard that pruning uses.
+It was reverted: `is_lossless` could then be true although both copies were damaged, which weakens a released promise. `possible_loss` already tells an operator whether to go on, and `unverified_positions` says what was not read.
 
-The first version told stores apart by their `identity` objects alone. A review found that it counted two prefixes of one bucket twice, and an archive together with a directory store on its own disk. So a report names each store
-by its identity and its failure domain, and the plan merges all disks and stores that share a name in any report. Two data directories on one physical disk still count twice, unless both name a store on it.
+That commit also shows how hard independence is to establish from reports. Its first version counted two prefixes of one bucket twice, and an archive together with a directory store on its own disk.
+The second still counted two data directories on one physical disk twice.
+
+## One time limit
 
 The fixed 5 s for the disk and 5 s for the stores also exceeded the target of 10 s. Each now gets half of what remains of 8 s since the command began, and at least 1 s. The handoffs in a report are verified in batches on all cores.

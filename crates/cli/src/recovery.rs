@@ -67,8 +67,8 @@ pub enum Command {
         /// `handoff export`. This cannot be undone
         #[arg(long, value_name = "GENESIS_HASH")]
         seal: Option<Hash>,
-        /// Verify the whole log instead of the newest entries that take a few seconds. A plan is
-        /// is_lossless without it if the reports have two copies of the older entries
+        /// Verify the whole log instead of the newest entries that take 8 s. For a long log, only
+        /// such a report lets a plan be is_lossless
         #[arg(long)]
         verify_all: bool,
         /// The file to create. It contains no secret

@@ -8,7 +8,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::{CryptoError, ThresholdBatchItem, hash_parts, verify_threshold_signatures};
 use handoff_engine::TuningProfile;
 use handoff_signer::Seal;
-use handoff_store::CopyIds;
 use handoff_types::{
     Block, Certificate, ChainHead, ChainId, Checkpoint, Epoch, Generation, Genesis, Hash, Height,
     Lineage, Parameters, ProtocolVersion, PublicKey, Randomness, Round, SafetyRecord,
@@ -41,8 +40,8 @@ pub struct Report {
     pub(crate) unverified_log_ranges: Vec<Range<u64>>,
     /// The positions that the node lacks, and has verified in one of its object stores.
     pub(crate) store_ranges: Vec<Range<u64>>,
-    /// The identifiers of each store, with the other such positions that it lists. `nonce` is the disk's.
-    pub(crate) unverified_store_ranges: Vec<(CopyIds, Vec<Range<u64>>)>,
+    /// The other such positions that a store lists, with no known damage.
+    pub(crate) unverified_store_ranges: Vec<Range<u64>>,
     /// Why a store may hold more than that.
     pub store_errors: Vec<String>,
     /// Whether the next epoch's transcript has committed, after which the switch is certain.

@@ -252,11 +252,9 @@ impl StoppedNode {
         let (identity_keys, held) = (self.list_identities()?, self.list_log_ranges()?);
         let absent = list_uncovered_ranges(0..log_size, &held);
         let inventory = match open_stored_log(&self.config, &self.genesis, &self.storage) {
-            Ok(Some(log)) => log.take_inventory(
-                (&absent, log_size),
-                nonce,
-                verification.start_timer(self.opened_at),
-            ),
+            Ok(Some(log)) => {
+                log.take_inventory((&absent, log_size), verification.start_timer(self.opened_at))
+            }
             result => Inventory { errors: Vec::from_iter(result.err()), ..Inventory::default() },
         };
         let mut report = Report {

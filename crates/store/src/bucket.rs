@@ -364,19 +364,18 @@ impl Bucket {
         }
     }
 
-    pub fn read_existing_identity(&self) -> Result<Hash> {
-        let (bytes, _) = self.read_object(names::IDENTITY, 1024)?;
-        Ok(handoff_crypto::hash_parts(&[&bytes]))
-    }
-
     /// Returns the hash of [`names::IDENTITY`], which the first publisher creates.
     pub fn read_identity(&self) -> Result<Hash> {
-        match self.read_existing_identity() {
+        let read_hash = || {
+            let (bytes, _) = self.read_object(names::IDENTITY, 1024)?;
+            Ok(handoff_crypto::hash_parts(&[&bytes]))
+        };
+        match read_hash() {
             Err(StoreError::Missing { .. }) if !self.config.read_only => {
                 let text = format!("{}\n", Hash(Randomness::from_os().sample_bytes()));
                 // A server may report another node's concurrent creation as a failure.
                 let creation = self.create_object(names::IDENTITY, text.into());
-                self.read_existing_identity().map_err(|error| creation.err().unwrap_or(error))
+                read_hash().map_err(|error| creation.err().unwrap_or(error))
             }
             result => result,
         }

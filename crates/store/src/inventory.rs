@@ -3,12 +3,11 @@
 use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 
-use handoff_crypto::hash_parts;
 use handoff_storage::SUBTREE_LENGTH;
-use handoff_types::{Hash, encode};
+use handoff_types::Hash;
 use parking_lot::Mutex;
 
-use crate::bucket::{Bucket, FailureDomain};
+use crate::bucket::Bucket;
 use crate::catalog::NodeId;
 use crate::error::Result;
 use crate::stores::join_subtrees;
@@ -20,18 +19,13 @@ const CONCURRENT_DOWNLOAD_COUNT: usize = 8;
 /// A directory also has the subtrees of replaced histories.
 const MAX_LISTED_NAMES: usize = 16 * names::DIRECTORY_LENGTH as usize;
 
-/// The hashes of a store's `identity` object and of its failure domain. Disks and stores that share an
-/// identifier are one copy.
-pub type CopyIds = [Hash; 2];
-
-/// Maximal ranges of positions that the stores hold.
+/// Maximal ranges of positions, each of which is in at least one store.
 #[derive(Debug, Default)]
 pub struct Inventory {
     /// These have been downloaded, and hash to the node's roots.
     pub verified_ranges: Vec<Range<u64>>,
-    /// For each store, its identifiers and the other ranges that it lists under the names of the node's
-    /// roots. No download of them has failed.
-    pub listed_ranges: Vec<(CopyIds, Vec<Range<u64>>)>,
+    /// A store lists these under the names of the node's roots, and no download has failed.
+    pub listed_ranges: Vec<Range<u64>>,
     /// It has one element for each store that has failed.
     pub errors: Vec<StoreError>,
 }
@@ -63,36 +57,23 @@ impl StoredLog {
         failure.into_inner().map_or(Ok(subtrees.into_iter().flatten().flatten().collect()), Err)
     }
 
-    /// Returns `disk_id` for a store in this node's memory or on the file system of its data directory.
-    fn find_domain_id(&self, bucket: &Bucket, disk_id: Hash) -> Result<Hash> {
-        Ok(match bucket.find_failure_domain()? {
-            FailureDomain::Bucket { endpoint, name } => hash_parts(&[&encode(&(endpoint, name))]),
-            domain @ FailureDomain::Device(device) if domain != self.stores.data_domain => {
-                hash_parts(&[&encode(&(disk_id, device))])
-            }
-            FailureDomain::Device(_) | FailureDomain::Memory => disk_id,
-        })
-    }
-
     /// Looks for the whole subtrees that overlap the increasing ranges of `positions`, and end at or before
     /// `log_size`. It verifies the newest while `has_time` returns true. It writes nothing.
-    /// `disk_id` identifies the node's data directory.
     pub fn take_inventory(
         &self,
         (positions, log_size): (&[Range<u64>], u64),
-        disk_id: Hash,
         has_time: impl Fn() -> bool + Sync,
     ) -> Inventory {
         let indices = positions.iter().flat_map(crate::catalog::find_covering_subtrees);
         let mut remaining =
             BTreeSet::from_iter(indices.filter(|index| *index < log_size / SUBTREE_LENGTH));
-        let (mut verified, mut inventory) = (BTreeSet::new(), Inventory::default());
+        let (mut verified, mut listed, mut errors) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
         for bucket in self.stores.stores.iter().map(|store| &store.bucket) {
             let mut subtrees = match self.list_subtrees(bucket, &Vec::from_iter(remaining.clone()))
             {
                 Ok(subtrees) => subtrees,
                 Err(error) => {
-                    inventory.errors.push(error);
+                    errors.push(error);
                     continue;
                 }
             };
@@ -101,27 +82,22 @@ impl StoredLog {
                 map_concurrently(&subtrees, CONCURRENT_DOWNLOAD_COUNT, |(index, root)| {
                     has_time().then(|| bucket.scan_subtree(*index, *root, |_| {}).map(drop))
                 });
-            let (mut listed, mut first_error) = (Vec::new(), None);
+            let mut first_error = None;
             for ((index, _), result) in subtrees.into_iter().zip(results) {
                 match result {
-                    Some(Ok(())) => verified.extend(remaining.take(&index)),
-                    Some(Err(error)) => _ = first_error.get_or_insert(error),
-                    None => listed.push(index),
+                    Some(Ok(())) => _ = verified.insert(index),
+                    Some(Err(error)) => {
+                        first_error.get_or_insert(error);
+                        continue;
+                    }
+                    None => _ = listed.insert(index),
                 }
+                remaining.remove(&index);
             }
-            // Another node may list a store that is on this disk.
-            let ids = self.find_domain_id(bucket, disk_id).and_then(|domain_id| {
-                let is_relevant = !listed.is_empty() || domain_id == disk_id;
-                is_relevant.then(|| Ok([bucket.read_existing_identity()?, domain_id])).transpose()
-            });
-            match ids {
-                Ok(ids) => (inventory.listed_ranges)
-                    .extend(ids.map(|ids| (ids, join_subtrees(listed.into_iter().rev())))),
-                Err(StoreError::Missing { .. }) if listed.is_empty() => {}
-                Err(error) => _ = first_error.get_or_insert(error),
-            }
-            inventory.errors.extend(first_error);
+            errors.extend(first_error);
         }
-        Inventory { verified_ranges: join_subtrees(verified.into_iter()), ..inventory }
+        let [verified_ranges, listed_ranges] =
+            [verified, listed].map(|indices| join_subtrees(indices.into_iter()));
+        Inventory { verified_ranges, listed_ranges, errors }
     }
 }

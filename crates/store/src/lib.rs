@@ -31,7 +31,7 @@ mod transfer;
 
 pub use config::{StoreConfig, StoreLocation};
 pub use error::StoreError;
-pub use inventory::{CopyIds, Inventory};
+pub use inventory::Inventory;
 pub use log::{LogSettings, StoredLog};
 pub use snapshot::{ChunkObjects, SnapshotCatalog};
 pub use stores::{StoreTraffic, Stores};

@@ -143,7 +143,7 @@ pub struct StoreTraffic {
 
 pub struct Stores {
     pub(crate) stores: Vec<Store>,
-    pub(crate) data_domain: FailureDomain,
+    data_domain: FailureDomain,
     /// The subtrees that pruning needs verified, the most urgent first.
     pub(crate) demand: Mutex<Vec<u64>>,
     pub(crate) retained_start: AtomicU64,

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use handoff_types::{Amount, Epoch, Threshold, Validator, ValidatorIndex, ValidatorSet};
 
-use super::copies::{list_duplicated_ranges, list_unverified_copies};
 use super::summary::StakeSummary;
 use super::{Plan, describe_invalid};
 use crate::report::list_uncovered_ranges;
@@ -140,20 +139,18 @@ impl Plan {
             .is_some_and(|time_ms| Some(time_ms.saturating_add(CLOCK_MARGIN_MS)) < last_vote_at_ms)
     }
 
-    /// Clears `is_lossless` unless each committed entry is verified, or is stored in two copies. Pruning
-    /// keeps two copies, so the plan of an old chain needs no read of its whole log.
+    /// Clears `is_lossless` unless some report has verified each committed entry.
     pub(super) fn assess_log(&mut self) {
         let positions = 0..self.summary.log_size;
         let verified = self
             .reports
             .iter()
             .flat_map(|report| report.log_ranges.iter().chain(&report.store_ranges));
-        let copies = list_unverified_copies(&self.reports);
-        let stored = verified.clone().chain(copies.iter().flatten());
-        let gaps = list_uncovered_ranges(positions.clone(), stored);
-        let duplicated = list_duplicated_ranges(positions.clone(), &copies);
-        self.summary.unverified_positions =
-            list_uncovered_ranges(positions, verified.chain(&gaps).chain(&duplicated));
+        let unverified = self.reports.iter().flat_map(|report| {
+            report.unverified_log_ranges.iter().chain(&report.unverified_store_ranges)
+        });
+        let gaps = list_uncovered_ranges(positions.clone(), verified.clone().chain(unverified));
+        self.summary.unverified_positions = list_uncovered_ranges(positions, verified.chain(&gaps));
         self.summary.is_lossless &= gaps.is_empty() && self.summary.unverified_positions.is_empty();
         for gap in gaps {
             let mut text = format!(

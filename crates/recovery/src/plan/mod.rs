@@ -5,7 +5,6 @@
 //! also begins a generation, which retires every group key that may have signed that part.
 
 mod consistency;
-mod copies;
 mod coverage;
 mod evidence;
 mod generation;

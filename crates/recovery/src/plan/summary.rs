@@ -12,11 +12,10 @@ use serde::Serialize;
 #[derive(Serialize)]
 pub struct PlanSummary {
     pub plan_hash: Hash,
-    /// Whether the reports prove that every acknowledged transaction is kept, and that its entry is
-    /// verified or has two copies without known damage.
+    /// Whether the reports prove that every acknowledged transaction is kept, and its entry intact.
     pub is_lossless: bool,
     pub possible_loss: Vec<String>,
-    /// The entries of which the reports have one copy, and that none has verified. The plan keeps them as they are.
+    /// The entries that some report stores and none has verified. The plan keeps them as they are.
     pub unverified_positions: Vec<Range<u64>>,
     /// Earlier keys may have signed receipts of a lost history, so the nodes hand off until this epoch.
     pub first_trusted_epoch: Option<Epoch>,

@@ -277,48 +277,6 @@ fn a_plan_is_lossless_only_if_the_reports_hold_every_entry() -> Result<(), Recov
 }
 
 #[test]
-fn an_unverified_entry_needs_two_disks_or_stores_for_a_lossless_plan() -> Result<(), RecoveryError>
-{
-    let mut fixture = Fixture::new();
-    for (report, index) in fixture.reports.iter_mut().zip(0..) {
-        (report.nonce, report.state.log_size) = (Hash([index; 32]), 100);
-        report.log_ranges = vec![80..90, 90..100];
-        report.unverified_store_ranges =
-            vec![([Hash([8; 32]), Hash([18; 32])], vec![0..50, 40..80])];
-    }
-    let list_unverified = |fixture: &Fixture| {
-        let summary = fixture.compute_plan()?.summary;
-        assert!(summary.possible_loss.is_empty());
-        assert_eq!(summary.is_lossless, summary.unverified_positions.is_empty());
-        Ok::<_, RecoveryError>(Vec::from_iter(
-            summary.unverified_positions.into_iter().map(|range| (range.start, range.end)),
-        ))
-    };
-    assert_eq!(list_unverified(&fixture)?, [(0, 80)]);
-    let second_store = ([Hash([9; 32]), Hash([19; 32])], vec![0..20, 30..40]);
-    fixture.reports[1].unverified_store_ranges.push(second_store);
-    assert_eq!(list_unverified(&fixture)?, [(20, 30), (40, 80)]);
-    // Another report has the second store in the bucket of the first.
-    fixture.reports[3].unverified_store_ranges.push(([Hash([9; 32]), Hash([18; 32])], vec![]));
-    assert_eq!(list_unverified(&fixture)?, [(0, 80)]);
-    fixture.reports[3].unverified_store_ranges.pop();
-    assert_eq!(list_unverified(&fixture)?, [(20, 30), (40, 80)]);
-    fixture.reports[2].unverified_log_ranges = vec![0..35, 38..80];
-    assert_eq!(list_unverified(&fixture)?, []);
-    // The first store is a directory on that disk.
-    let ids = [Hash([8; 32]), fixture.reports[2].nonce];
-    fixture.reports[2].unverified_store_ranges = vec![(ids, vec![])];
-    assert_eq!(list_unverified(&fixture)?, [(20, 30), (40, 80)]);
-
-    fixture.reports.iter_mut().for_each(|report| report.unverified_store_ranges.clear());
-    fixture.reports[0].unverified_log_ranges = vec![10..50, 50..80];
-    assert_eq!(list_unverified(&fixture)?, [(0, 10), (35, 38)]);
-    fixture.reports[0].nonce = fixture.reports[2].nonce;
-    assert_eq!(list_unverified(&fixture)?, [(0, 80)]);
-    Ok(())
-}
-
-#[test]
 fn an_entry_that_no_report_has_verified_is_no_loss_but_prevents_the_proof_of_none()
 -> Result<(), RecoveryError> {
     let mut fixture = Fixture::new();

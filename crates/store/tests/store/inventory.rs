@@ -3,22 +3,20 @@
 use std::ops::Range;
 
 use handoff_storage::SUBTREE_LENGTH;
-use handoff_types::Hash;
 
 use crate::fixtures::*;
 
 const SIZE: u64 = 3 * SUBTREE_LENGTH + 100;
-const DISK_ID: Hash = Hash([7; 32]);
 
-/// Returns the indices of the verified subtrees, those that each store only lists, and the number of errors.
-fn take_inventory(node: &Node, has_time: bool) -> (Vec<u64>, Vec<Vec<u64>>, usize) {
-    let inventory = node.log.take_inventory((&[0..SIZE; 1], SIZE), DISK_ID, || has_time);
+/// Returns the indices of the verified subtrees, those of the listed ones, and the number of errors.
+fn take_inventory(node: &Node, has_time: bool) -> (Vec<u64>, Vec<u64>, usize) {
+    let inventory = node.log.take_inventory((&[0..SIZE; 1], SIZE), || has_time);
     let list_indices = |ranges: Vec<Range<u64>>| {
         let starts = ranges.into_iter().flat_map(|range| range.step_by(SUBTREE_LENGTH as usize));
-        starts.map(|start| start / SUBTREE_LENGTH).collect::<Vec<_>>()
+        starts.map(|start| start / SUBTREE_LENGTH).collect()
     };
-    let listed = inventory.listed_ranges.into_iter().map(|(_, ranges)| list_indices(ranges));
-    (list_indices(inventory.verified_ranges), listed.collect(), inventory.errors.len())
+    let error_count = inventory.errors.len();
+    (list_indices(inventory.verified_ranges), list_indices(inventory.listed_ranges), error_count)
 }
 
 #[test]
@@ -29,7 +27,7 @@ fn an_inventory_has_only_the_subtrees_of_the_own_log_that_some_store_has_intact(
     node.run_tasks_during(|| node.wait_for_publication());
     node.prune_subtrees(3);
     assert_eq!(take_inventory(&node, true), (vec![0, 1, 2], vec![], 0));
-    assert_eq!(take_inventory(&node, false), (vec![], vec![vec![0, 1, 2]; 2], 0));
+    assert_eq!(take_inventory(&node, false), (vec![], vec![0, 1, 2], 0));
 
     let build_other_entry = |position| {
         let mut entry = build_entry(position);
@@ -37,20 +35,7 @@ fn an_inventory_has_only_the_subtrees_of_the_own_log_that_some_store_has_intact(
         entry
     };
     let other = Node::open(&create_disk(SIZE, build_other_entry).0, &configs);
-    assert_eq!(take_inventory(&other, false), (vec![], vec![vec![0, 1]; 2], 0));
-
-    let list_ids = |node: &Node, positions: &[Range<u64>]| {
-        let inventory = node.log.take_inventory((positions, SIZE), DISK_ID, || false);
-        Vec::from_iter(inventory.listed_ranges.into_iter().map(|(ids, _)| ids))
-    };
-    let [[first_id, first_domain], [second_id, second_domain]] = list_ids(&node, &[0..SIZE; 1])[..]
-    else {
-        panic!("expected two stores");
-    };
-    assert!(first_id != second_id && first_domain == second_domain && first_domain != DISK_ID);
-    assert!(list_ids(&node, &[]).is_empty());
-    let archive = Node::open_at(&create_disk(1, build_entry).0, &configs, stores[0].path());
-    assert_eq!(list_ids(&archive, &[]), [[first_id, DISK_ID], [second_id, DISK_ID]]);
+    assert_eq!(take_inventory(&other, false), (vec![], vec![0, 1], 0));
 
     let [first, second] = stores.each_ref().map(|store| list_objects(store, "log"));
     [&first[0], &first[1], &second[1]]
