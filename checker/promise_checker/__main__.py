@@ -21,17 +21,17 @@ from .check import check_record
 from .client import Client, Endpoint, LivenessError, wait_until
 from .devnet import Devnet, read_owner_key
 from .encoding import compute_chain_id
-from .faults import FAULT_KINDS, SUSPENSION_KIND, FaultInjector
+from .faults import FAULT_KINDS, OPTIONAL_KINDS, PRUNING_KIND, SUSPENSION_KIND, FaultInjector
 from .record import Run, read_record
-from .upgrade import UPGRADE_POINTS, Upgrade, install_program
+from .upgrade import ROLLING_POINT, UPGRADE_POINTS, Upgrade, install_program
 from .workload import Workload
 
 
 def parse_fault_kinds(text: str) -> list[str]:
     kinds = {"all": FAULT_KINDS, "none": []}.get(text, text.split(","))
-    if unknown := set(kinds) - {*FAULT_KINDS, SUSPENSION_KIND}:
+    if unknown := set(kinds) - {*FAULT_KINDS, *OPTIONAL_KINDS}:
         raise argparse.ArgumentTypeError(
-            f"expected kinds among {[*FAULT_KINDS, SUSPENSION_KIND]}, actual {sorted(unknown)}"
+            f"expected kinds among {[*FAULT_KINDS, *OPTIONAL_KINDS]}, actual {sorted(unknown)}"
         )
     return kinds
 
@@ -49,10 +49,11 @@ def parse_arguments() -> argparse.Namespace:
         "--faults",
         type=parse_fault_kinds,
         default="all",
-        help=f"all, none, or some of {','.join(FAULT_KINDS)} and {SUSPENSION_KIND}, which `all` omits",
+        help=f"all, none, or some of {','.join(FAULT_KINDS)} and of {','.join(OPTIONAL_KINDS)}, which `all` omits",
     )
+    devnet.add_argument("--transaction-fee", type=int, default=0, help="a fee that the owners vote for first")
     devnet.add_argument("--upgrade-from", type=Path, help="an old binary that runs first, before the faults")
-    devnet.add_argument("--upgrade-at", choices=UPGRADE_POINTS, default="active")
+    devnet.add_argument("--upgrade-at", choices=[*UPGRADE_POINTS, ROLLING_POINT], default="active")
     devnet.add_argument("--old-verifier", type=Path, help="the old release's contracts/dist/tools/verify.js")
     attach = modes.add_parser("attach", help="use a running cluster, without faults")
     attach.add_argument("api_urls", nargs="+")
@@ -66,6 +67,7 @@ def parse_arguments() -> argparse.Namespace:
         help="an owner key whose stake it may change",
     )
     for mode in (devnet, attach):
+        mode.add_argument("--all-routes", action="store_true", help="also use binary bodies, pages, profiles and more")
         mode.add_argument("--seed", type=int, default=1)
         mode.add_argument("--duration-seconds", type=float, default=20, help="the minimum time under load")
         mode.add_argument("--write-rate", type=float, default=20, help="operations per second, in total")
@@ -76,6 +78,11 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.mode != "check" and arguments.directory and arguments.directory.exists():
         parser.error(f"--directory {arguments.directory} already exists")
+    if arguments.mode == "devnet":
+        if arguments.all_routes and arguments.upgrade_from:
+            parser.error("--all-routes conflicts with --upgrade-from, whose program lacks those routes")
+        if not arguments.all_routes and (arguments.transaction_fee or PRUNING_KIND in arguments.faults):
+            parser.error(f"--transaction-fee and the fault {PRUNING_KIND} require --all-routes")
     return arguments
 
 
@@ -92,13 +99,14 @@ async def record_run(arguments: argparse.Namespace, directory: Path, devnet: Dev
     if devnet:
         await wait_until("devnet.json", devnet.refresh_nodes, timeout_s)
         run = create_run(arguments.seed, devnet.directory / "genesis.json")
-        run.planned_faults = arguments.faults
+        run.planned_faults, run.retained_log_entries = arguments.faults, {}
         nodes, key_path = devnet.nodes, devnet.directory / "owner.key"
         list_key_paths = lambda: [node.owner_key_path for node in devnet.nodes]  # noqa: E731
     else:
         run = create_run(arguments.seed, arguments.genesis)
         nodes = [Endpoint(url, url.rstrip("/")) for url in arguments.api_urls]
         key_path, list_key_paths = arguments.owner_key, arguments.validator_key.copy
+    run.has_all_routes = arguments.all_routes
 
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
         with (directory / "exchanges.jsonl").open("wb") as output:
@@ -158,6 +166,8 @@ async def apply_load(arguments: argparse.Namespace, workload: Workload, run: Run
     ]
     try:
         await wait_for_recovery(client, workload.nodes, timeout_s)
+        if devnet and (fee := arguments.transaction_fee):
+            await wait_until(f"a transaction_fee of {fee}", partial(workload.vote_for_fee, fee), timeout_s)
         if devnet and arguments.upgrade_from:
             injector = FaultInjector(client, run, devnet, workload, timeout_s)
             binaries = arguments.upgrade_from.resolve(), arguments.binary.resolve()

@@ -5,11 +5,22 @@ from collections import Counter, defaultdict
 
 from .check_chain import check_chain
 from .check_responses import ResponseChecker
+from .check_routes import RouteChecker, list_tracked_accounts
+from .check_versions import check_versions
 from .encoding import Json
 from .record import Exchange, Findings, Record, Run
 from .replay import Replay
+from .state_history import HistoryReplay
 
-BARRIER_ROUTES = ("current_epoch", "account", "next_validators")
+BARRIER_ROUTES = (
+    "current_epoch",
+    "account",
+    "next_validators",
+    "profiles",
+    "governance",
+    "past_balance",
+    "balance_proof",
+)
 
 
 def check_faults(run: Run, exchanges: list[Exchange], findings: Findings) -> None:
@@ -44,10 +55,14 @@ def check_record(record: Record) -> tuple[Findings, Json]:
     for exchange in exchanges:
         if exchange.route == "account" and exchange.status == 200:
             account_queries[exchange.body["log_size"]].add(exchange.argument)
-    replay = Replay(run, findings, account_queries)
+    if run.has_all_routes:
+        replay: Replay = HistoryReplay(run, findings, account_queries, list_tracked_accounts(exchanges))
+    else:
+        replay = Replay(run, findings, account_queries)
     replay.execute_log(record.iterate_entries())
     check_chain(run, replay, findings)
-    responses = ResponseChecker(run, replay, findings)
+    check_versions(run, findings)
+    responses = (RouteChecker if run.has_all_routes else ResponseChecker)(run, replay, findings)
     responses.check_all(exchanges)
 
     results = Counter(e.get_code() or ("ok" if e.status else "no_response") for e in exchanges)
@@ -61,6 +76,7 @@ def check_record(record: Record) -> tuple[Findings, Json]:
         "acknowledged_transaction_count": len(responses.acknowledged_positions),
         "checkpoint_count": len(responses.checkpoint_messages),
         "responses": dict(results.most_common()),
+        "successful_requests": dict(Counter(e.route for e in exchanges if 0 < e.status < 400).most_common()),
         "faults": dict(Counter(fault.kind for fault in run.faults if fault.is_effective)),
         "check_counts": dict(sorted(findings.check_counts.items())),
         "check_seconds": round(time.monotonic() - start_time, 1),

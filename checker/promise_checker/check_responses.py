@@ -19,7 +19,7 @@ from .encoding import (
     get_expiry_ms,
 )
 from .proofs import hash_leaf, verify_inclusion
-from .record import Exchange, Findings, Run
+from .record import SUBMIT_ROUTES, Exchange, Findings, Run
 from .replay import Replay, get_outcome
 
 PHASES = ["active", "frozen", "key_committed", "ended"]
@@ -101,7 +101,7 @@ class ResponseChecker:
             self.require("PROOF", (last_position or 0) < self.signed_log_size, message)
 
     def check_exchange(self, exchange: Exchange) -> None:
-        if exchange.route == "submit" and not exchange.expected_code:
+        if exchange.route in SUBMIT_ROUTES and not exchange.expected_code:
             self.unresolved_ids.add(compute_id(self.replay.chain_id, exchange.argument["body"]))
         if exchange.status == 0:
             return
@@ -117,7 +117,7 @@ class ResponseChecker:
                 transaction_id = compute_id(self.replay.chain_id, exchange.argument["body"])
                 is_absent = transaction_id not in self.replay.positions
                 self.require("PROOF", is_absent, "an invalid transaction is in the log")
-        elif exchange.route == "submit":
+        elif exchange.route in SUBMIT_ROUTES:
             result = {"error": exchange.body} if exchange.status >= 400 else exchange.body
             self.check_submission(exchange, exchange.argument, result)
         elif exchange.get_code() == "not_found":
@@ -166,15 +166,21 @@ class ResponseChecker:
         elif code == "unknown_account":
             self.resolved_ids.add(transaction_id)
             self.check_uncommitted(transaction_id)
-            position = self.replay.first_credit_positions.get(transaction["body"]["sender"])
-            is_unknown = position is None or position >= self.watermark.log_size
-            self.require("NOT_FOUND", is_unknown, f"the sender was credited at {position}: {self.watermark}")
+            self.check_unknown_account(exchange, transaction["body"])
         elif code == "expiry_too_far":
             lifetime_ms = get_expiry_ms(transaction_id) - self.watermark.timestamp_ms
             is_too_far = lifetime_ms > self.replay.parameters["max_expiry_ms"]
             self.require("EXPIRY", is_too_far, f"expiry_too_far {lifetime_ms} ms after the chain's time")
         else:
             self.require("ERRORS", is_retryable or code == "pruned", f"a valid transaction got {code}")
+
+    def check_unknown_account(self, exchange: Exchange, body: Json) -> None:
+        self.check_uncredited(body["sender"])
+
+    def check_uncredited(self, account: str) -> None:
+        position = self.replay.first_credit_positions.get(account)
+        is_unknown = position is None or position >= self.watermark.log_size
+        self.require("NOT_FOUND", is_unknown, f"the account was credited at {position}: {self.watermark}")
 
     def check_transaction(self, exchange: Exchange) -> None:
         if exchange.body["status"] == "pending":
@@ -216,7 +222,7 @@ class ResponseChecker:
             self.check_entry_at(position, entry)
         self.require_equal("P2", "next_position", exchange.argument + len(entries), exchange.body["next_position"])
 
-    def check_entry_at(self, position: int, entry: Json) -> bytes:
+    def check_entry_at(self, position: int, entry: Json, is_receipt: bool = False) -> bytes:
         leaf = encode_leaf(entry, encode_body(entry["transaction"]["body"]))
         is_equal = self.replay.leaf_hashes[position : position + 1] == [hash_leaf(leaf)]
         is_equal = is_equal and self.replay.positions.get(entry["id"]) == position
@@ -225,7 +231,7 @@ class ResponseChecker:
 
     def check_receipt(self, exchange: Exchange) -> None:
         receipt = exchange.body
-        leaf = self.check_entry_at(exchange.argument, receipt["entry"])
+        leaf = self.check_entry_at(exchange.argument, receipt["entry"], is_receipt=True)
         self.require_equal("PROOF", "leaf", leaf.hex(), receipt["leaf"])
         log_size, log_root = self.check_signed_checkpoint(receipt["checkpoint"])
         siblings = [bytes.fromhex(sibling) for sibling in receipt["proof"]]

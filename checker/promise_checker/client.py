@@ -10,9 +10,10 @@ from typing import Any, BinaryIO, TypeVar
 import aiohttp
 import orjson
 
+from .binary import CONTENT_TYPE, encode_batch
 from .clock import Clock
 from .encoding import compute_hash
-from .record import Exchange
+from .record import BATCH_ROUTES, SUBMIT_ROUTES, Exchange
 
 T = TypeVar("T")
 
@@ -34,7 +35,23 @@ PATHS = {
     "handoffs": "/v1/handoffs?from={}&limit=5",
     "status": "/v1/status{}",
     "raw": "{}",
+    "submit_without_wait": "/v1/transactions?wait=false",
+    "binary_batch": "/v1/transactions/batch",
+    "binary_log_page": "/v1/log?from={}&limit=20",
+    "proved_page": "/v1/receipts?from={}&limit=20",
+    "account_entries": "/v1/accounts/{0[0]}/entries?from={0[1]}&limit=20",
+    "account_proved_page": "/v1/accounts/{0[0]}/receipts?from={0[1]}&limit=20",
+    "past_balance": "/v1/accounts/{0[0]}/balance?log_size={0[1]}",
+    "balance_proof": "/v1/accounts/{0[0]}/proof",
+    "balance_proof_at": "/v1/accounts/{0[0]}/proof?min_position={0[1]}",
+    "consistency_proof": "/v1/consistency-proof?old_size={0[0]}&new_size={0[1]}&min_position={0[2]}",
+    "status_at": "/v1/status?min_position={}",
+    "profiles": "/v1/validators/profiles",
+    "governance": "/v1/governance",
+    "epoch_start": "/v1/epochs/{}/start",
+    "weights": "/v1/epochs/{}/weights",
 }
+HEADERS = {"binary_batch": {"content-type": CONTENT_TYPE}, "binary_log_page": {"accept": CONTENT_TYPE}}
 
 
 class LivenessError(Exception):
@@ -83,18 +100,22 @@ class Client:
         expected_code: str | None = None,
         timeout_s: float = REQUEST_TIMEOUT_S,
     ) -> Exchange:
-        is_post = route in ("submit", "batch")
+        is_post = route in SUBMIT_ROUTES + BATCH_ROUTES
+        request_body = encode_batch(argument["transactions"]) if route == "binary_batch" else orjson.dumps(argument)
         exchange = Exchange(node.name, route, argument, expected_code, self.get_time())
         self.in_flight_counts[node.name] += 1
         try:
             async with self.session.request(
                 "POST" if is_post else "GET",
                 node.api_url + PATHS[route].format(argument),
-                data=orjson.dumps(argument) if is_post else None,
+                data=request_body if is_post else None,
+                headers=HEADERS.get(route),
                 timeout=aiohttp.ClientTimeout(total=timeout_s),
             ) as response:
                 data = await response.read()
             exchange.status = response.status
+            if response.content_type == CONTENT_TYPE:
+                data = orjson.dumps(data.hex())
             exchange.headers = {
                 name.lower().removeprefix("handoff-"): value
                 for name, value in response.headers.items()

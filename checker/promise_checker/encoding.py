@@ -194,8 +194,11 @@ def decode_signature(genesis_hash: bytes, digest: bytes, signature: str) -> tupl
     data = bytes.fromhex(signature)
     if data[-1] < BOUND_FLAG:
         return digest, signature
-    message = sha256(b"handoff/bound-transaction/v1" + genesis_hash + digest).digest()
-    return message, (data[:-1] + bytes([data[-1] - BOUND_FLAG])).hex()
+    return compute_bound_message(genesis_hash, digest), (data[:-1] + bytes([data[-1] - BOUND_FLAG])).hex()
+
+
+def compute_bound_message(genesis_hash: bytes, digest: bytes) -> bytes:
+    return sha256(b"handoff/bound-transaction/v1" + genesis_hash + digest).digest()
 
 
 def compute_digest(chain_id: bytes, encoded_body: bytes) -> bytes:
@@ -221,6 +224,11 @@ def get_account(key: Ed25519PrivateKey) -> str:
 def sign_action(chain_id: bytes, key: Ed25519PrivateKey, action: Json, nonce: int, expires_at_ms: int) -> Json:
     body = {"sender": get_account(key), "nonce": str(nonce), "expires_at_ms": expires_at_ms, "action": action}
     return {"body": body, "signature": key.sign(compute_digest(chain_id, encode_body(body))).hex()}
+
+
+def bind_signature(chain_id: bytes, genesis_hash: bytes, key: Ed25519PrivateKey, body: Json) -> Json:
+    signature = key.sign(compute_bound_message(genesis_hash, compute_digest(chain_id, encode_body(body))))
+    return {"body": body, "signature": (signature[:-1] + bytes([signature[-1] | BOUND_FLAG])).hex()}
 
 
 def encode_leaf(entry: Json, encoded_body: bytes) -> bytes:

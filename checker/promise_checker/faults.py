@@ -33,6 +33,10 @@ FAULT_KINDS = [
 ]
 # With this kind, the devnet suspends a validator after two epochs.
 SUSPENSION_KIND = "suspension"
+# With this kind, some nodes keep only RETAINED_LOG_ENTRIES.
+PRUNING_KIND = "pruning"
+OPTIONAL_KINDS = [SUSPENSION_KIND, PRUNING_KIND]
+RETAINED_LOG_ENTRIES = 5_000
 MAX_FAULTED_STAKE = 0.3
 MAX_ATTEMPTS = 8
 BLOCK_POLL_INTERVAL_S = 0.002
@@ -94,6 +98,8 @@ class FaultInjector:
             return None
         if kind == SUSPENSION_KIND:
             return await self.suspend_node(nodes[0])
+        if kind == PRUNING_KIND:
+            return await self.enable_pruning(nodes)
         if kind == "wipe":
             return await self.wipe_disks(nodes)
         if kind == "rollback":
@@ -191,6 +197,28 @@ class FaultInjector:
         exchange = await self.client.send_request(peer, "submit", resumption)
         fault.is_effective = exchange.status == 200 and exchange.body["outcome"] == "success"
         fault.detail = f"resumption: {exchange.describe()}"
+        return fault
+
+    async def enable_pruning(self, nodes: list[Node]) -> Fault:
+        """Restarts `nodes`, and waits until a node has pruned. Most nodes stay archives, for later wipes."""
+        fault = await self.stop_nodes(PRUNING_KIND, nodes, signal.SIGKILL)
+        settings = self.run.retained_log_entries = self.run.retained_log_entries or {}
+        for node in nodes:
+            pruning_count = sum(other.name in settings for other in self.devnet.nodes)
+            if node.name not in settings and 2 * (pruning_count + 1) < len(self.devnet.nodes):
+                path = node.data_directory.with_name("config.toml")
+                path.write_text(f"retained_log_entries = {RETAINED_LOG_ENTRIES}\n{path.read_text()}")
+                settings[node.name] = RETAINED_LOG_ENTRIES
+        await self.start_nodes(fault, nodes)
+
+        async def is_done() -> bool:
+            pruning_nodes = [node for node in self.devnet.nodes if node.name in settings]
+            exchanges = await asyncio.gather(*(self.client.send_request(node, "status") for node in pruning_nodes))
+            oldest_position = max((int(e.headers.get("oldest-position", 0)) for e in exchanges), default=0)
+            fault.is_effective, fault.detail = oldest_position > 0, f"the oldest position is {oldest_position}"
+            return fault.is_effective or not pruning_nodes
+
+        await wait_until("a node to prune", is_done, self.timeout_s)
         return fault
 
     async def wipe_disks(self, nodes: list[Node]) -> Fault:

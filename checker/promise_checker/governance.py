@@ -27,6 +27,8 @@ class Governance:
         self.owner_lock_ends_ms: dict[str, int] = {}
         self.ownership_offers: dict[str, str] = {}
         self.operators: dict[str, str | None] = {}
+        # The name and the contact of each owner.
+        self.metadata: dict[str, tuple[str, str]] = {}
         # The effective epoch, the old owner and the new owner of each owner change, oldest first.
         self.owner_changes: list[tuple[int, str, str]] = []
         # The timestamp of the vote that passed each epoch's `freeze_now` proposal.
@@ -67,7 +69,12 @@ class Governance:
         self.owner_lock_ends_ms.pop(old_owner, None)
         self.owner_lock_ends_ms[new_owner] = timestamp_ms + VOTE_LIFETIME_MS
         self.votes = [vote for vote in self.votes if vote[0] != old_owner]
-        self.operators[old_owner] = self.operators[new_owner] = None
+        self.remove_profile(old_owner)
+        self.remove_profile(new_owner)
+
+    def remove_profile(self, owner: str) -> None:
+        self.operators.pop(owner, None)
+        self.metadata.pop(owner, None)
 
     def set_operator(self, owner: str, operator: str | None) -> None:
         if self.operators.get(owner) not in (None, operator):

@@ -1,5 +1,7 @@
 """Merkle trees and signatures. BLS12-381 comes from arkworks and Ed25519 from OpenSSL."""
 
+import re
+from bisect import bisect_left
 from functools import cache
 from hashlib import sha256
 
@@ -108,3 +110,54 @@ def verify_key_proofs(chain_id: bytes, account: str, proven: Json) -> bool:
         and GT.pairing_check([-proof, G1Point.hash_to_curve(consensus_key + context, POSSESSION_TAG)], [G2Point(), key])
         and G1Point() * response == commitment + point * Scalar.from_le_bytes_mod_order(stream)
     )
+
+
+def verify_multiproof(leaves: list[bytes], hashes: list[bytes], log_size: int, log_root: bytes) -> bool:
+    positions = [int.from_bytes(leaf[:8], "little") for leaf in leaves]
+    if positions != sorted(set(positions)) or any(position >= log_size for position in positions):
+        return False
+    remaining = hashes[::-1]
+
+    def fold_range(start: int, end: int) -> bytes:
+        index = bisect_left(positions, start)
+        if index == bisect_left(positions, end):
+            return remaining.pop() if remaining else b""
+        if end - start == 1:
+            return hash_leaf(leaves[index])
+        middle = start + (1 << (end - start - 1).bit_length() - 1)
+        return hash_children(fold_range(start, middle), fold_range(middle, end))
+
+    return fold_range(0, log_size) == log_root and not remaining
+
+
+def verify_consistency(hashes: list[bytes], old: tuple[int, bytes], new: tuple[int, bytes]) -> bool:
+    """`old` and `new` are the size and the root of two logs, and `old` is shorter and not empty."""
+    (old_size, old_root), (new_size, new_root) = old, new
+    if not hashes:
+        return False
+    subtree_size, remaining = old_size & -old_size, hashes[:0:-1]
+    old_node = new_node = hashes[0]
+    index, last = (old_size - 1) // subtree_size, (new_size - 1) // subtree_size
+    while last > 0:
+        if index % 2 or index < last:
+            if not remaining:
+                return False
+            sibling = remaining.pop()
+            old_node = hash_children(sibling, old_node) if index % 2 else old_node
+            new_node = hash_children(sibling, new_node) if index % 2 else hash_children(new_node, sibling)
+        index, last = index // 2, last // 2
+    return not remaining and (old_node, new_node) == (old_root, new_root)
+
+
+def verify_balance_proof(row: bytes, proof: Json, state_root: bytes) -> bool:
+    page, manifest = bytes.fromhex(proof["page"]), bytes.fromhex(proof["manifest"])
+    if row not in (page[start : start + len(row)] for start in range(0, len(page), len(row))):
+        return False
+    node = compute_hash(b"\x02" + page)
+    for branch in proof["branches"]:
+        if node.hex() not in branch:
+            return False
+        node = compute_hash(b"\x03" + bytes.fromhex("".join(branch)))
+    # A chunk of balances is the variant 4, an index of four bytes and the hash.
+    is_listed = re.search(b"\x04....%b" % re.escape(node), manifest, re.DOTALL) is not None
+    return len(proof["branches"]) == 3 and is_listed and compute_hash(b"handoff/state/v1" + manifest) == state_root

@@ -17,6 +17,8 @@ from .encoding import Json
 
 FORMAT_VERSION = 1
 MAX_MESSAGES_PER_PROMISE = 10
+SUBMIT_ROUTES = ("submit", "submit_without_wait")
+BATCH_ROUTES = ("batch", "binary_batch")
 
 
 @dataclass(slots=True)
@@ -24,18 +26,23 @@ class Exchange:
     node: str
     route: str
     argument: Any
-    """The id, position, epoch or account in the URL, or the body of a POST."""
+    """The id, position, epoch or account in the URL, a list of them, or the JSON form of a POST's body."""
     expected_code: str | None
     """The error code that a deliberately invalid request must get."""
     start_time: float
     end_time: float = 0.0
     status: int = 0
-    """0 if there was no response. `body` is then the name of the exception."""
+    """0 if there was no response. `body` is then the name of the exception. A binary `body` is in hex."""
     headers: Json = field(default_factory=dict)
     body: Any = None
 
     def get_code(self) -> str | None:
         return self.body.get("code") if self.status >= 400 and isinstance(self.body, dict) else None
+
+    def list_transactions(self) -> list[Json]:
+        if self.route in BATCH_ROUTES:
+            return list(self.argument["transactions"])
+        return [self.argument] if self.route in SUBMIT_ROUTES else []
 
     def describe(self) -> str:
         return (
@@ -69,6 +76,11 @@ class Run:
     epochs: list[Json] = field(default_factory=list)
     handoffs: list[Json] = field(default_factory=list)
     transcripts: list[str] = field(default_factory=list)
+    has_all_routes: bool = False
+    retained_log_entries: dict[str, int] | None = None
+    """The setting of each node that has one, or None if the nodes' configurations are unknown."""
+    upgrade_epochs: dict[str, int] = field(default_factory=dict)
+    """For each validator of a rolling upgrade, an epoch that began while it ran the old program."""
     format_version: int = FORMAT_VERSION
 
 

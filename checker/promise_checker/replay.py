@@ -247,6 +247,8 @@ class Replay:
             findings.require_equal("P4", "profile change outcome", expected, actual)
             if expected == SUCCESS and "operator" in action:
                 self.governance.set_operator(sender, action["operator"])
+            elif expected == SUCCESS:
+                self.governance.metadata[sender] = action["name"], action["contact"]
         elif action["type"] in ("withdraw", "vote", "retract_vote"):
             if entry["outcome"] == "success":
                 self.execute_decision(entry, effective_epoch)
@@ -353,7 +355,7 @@ class Replay:
             if not self.is_in_epoch_set(sender, entry["epoch"]) and sender not in self.suspended:
                 self.governance.owner_lock_ends_ms.pop(sender, None)
             if not self.has_validator(sender, entry["epoch"]):
-                self.governance.operators.pop(sender, None)
+                self.governance.remove_profile(sender)
         self.changed_accounts.add(sender)
         displaced = self.select_displaced(entry)
         self.findings.require_equal("P4", "displaced validator", displaced, entry.get("displaced"))

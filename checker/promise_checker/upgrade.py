@@ -11,13 +11,14 @@ from pathlib import Path
 import orjson
 
 from .audit import wait_for_recovery
-from .client import LivenessError
+from .client import LivenessError, wait_until
 from .devnet import Node
 from .encoding import Json
 from .faults import MAX_ATTEMPTS, FaultInjector
 from .record import Fault
 
 UPGRADE_POINTS = ["active", "frozen", "key_committed", "switch", "lagging"]
+ROLLING_POINT = "rolling"
 MAX_KILL_DELAY_S = 0.12
 HANDOFF_COUNT = 2
 # `run_command` appends the URLs of the running nodes to it.
@@ -40,6 +41,8 @@ class Upgrade:
         self.state_option = f"--state={self.directory / 'light-client.json'}"
 
     async def apply(self, point: str) -> None:
+        if point == ROLLING_POINT:
+            return await self.apply_rolling()
         await self.injector.wait_for_handoffs([], 1)
         old_entry = await self.use_old_wallet("before.json")
         # An attempt that misses `point` restarts the old program.
@@ -62,6 +65,38 @@ class Upgrade:
                 await self.check_old_clients(old_entry)
                 return
         raise LivenessError(f"no kill in {2 * MAX_ATTEMPTS} attempts left the data directories at {point}")
+
+    async def apply_rolling(self) -> None:
+        """Restarts one node with the new program in each epoch, and waits for the next protocol version."""
+        injector = self.injector
+        await injector.wait_for_handoffs([], 1)
+        old_version = await wait_until("the protocol version", self.read_version, injector.timeout_s)
+        old_nodes = injector.random.sample(self.devnet.nodes, len(self.devnet.nodes))
+        install_program(self.new_binary, self.directory)
+        # The devnet may have started a node with the old program, and not listed it yet.
+        await injector.wait_for_handoffs([], 1)
+        for node in old_nodes + [node for node in self.devnet.nodes if node not in old_nodes]:
+            if node.is_removed:
+                continue
+            if node in old_nodes:
+                injector.run.upgrade_epochs[node.account] = self.client.epoch
+            fault = await injector.stop_nodes(ROLLING_POINT, [node], signal.SIGKILL)
+            await injector.start_nodes(fault, [node])
+            injector.run.faults.append(fault)
+            await wait_for_recovery(self.client, [node], injector.timeout_s)
+            await injector.wait_for_handoffs([], 1)
+            self.client.print_progress(f"upgraded {node.name}, protocol version {await self.read_version()}")
+
+        async def is_activated() -> bool:
+            return await self.read_version() > old_version
+
+        await wait_until(f"protocol version {old_version + 1}", is_activated, injector.timeout_s)
+        injector.workload.has_votes = True
+
+    async def read_version(self) -> int:
+        """Returns 0 if the node does not respond."""
+        exchange = await self.client.send_request(self.injector.workload.select_node(), "current_epoch")
+        return int(exchange.body["protocol_version"]) if exchange.status == 200 else 0
 
     async def kill_nodes(self, point: str) -> Fault:
         injector, random = self.injector, self.injector.random

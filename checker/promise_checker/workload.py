@@ -13,7 +13,16 @@ from typing import Any
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .client import Client, Endpoint
-from .encoding import Json, compute_chain_id, compute_id, format_id, get_account, sign_action
+from .encoding import (
+    Json,
+    bind_signature,
+    compute_chain_id,
+    compute_genesis_hash,
+    compute_id,
+    format_id,
+    get_account,
+    sign_action,
+)
 from .governance import is_allowed_for_operator
 from .record import Exchange, Run
 
@@ -41,6 +50,10 @@ def is_final(exchange: Exchange) -> bool:
     return exchange.status == 200 or exchange.get_code() == "expired"
 
 
+def is_transfer(transaction: Json) -> bool:
+    return bool(transaction["body"]["action"]["type"] == "transfer")
+
+
 class Workload:
     def __init__(
         self,
@@ -58,7 +71,8 @@ class Workload:
         self.has_operators = False
         # The key that this workload has last named for each owner. The chain may have another.
         self.operator_keys: dict[str, Ed25519PrivateKey] = {}
-        self.chain_id = compute_chain_id(run.genesis)
+        self.has_all_routes = run.has_all_routes
+        self.chain_id, self.genesis_hash = compute_chain_id(run.genesis), compute_genesis_hash(run.genesis)
         self.max_expiry_ms: int = run.genesis["spec"]["parameters"]["max_expiry_ms"]
         seeds = [self.random.randbytes(32) for _ in range(OWN_ACCOUNT_COUNT)]
         self.keys = [funded_key, *map(Ed25519PrivateKey.from_private_bytes, seeds)]
@@ -98,7 +112,10 @@ class Workload:
                 [20_000, self.random.randint(-100, 300), 3_000, self.max_expiry_ms - 2_000], [6, 2, 1, 1]
             )[0]
         nonce = self.random.getrandbits(64)
-        return sign_action(self.chain_id, key, action, nonce, self.client.clock.get_time_ms() + lifetime_ms)
+        transaction = sign_action(self.chain_id, key, action, nonce, self.client.clock.get_time_ms() + lifetime_ms)
+        if self.has_all_routes and self.random.random() < 0.5:
+            return bind_signature(self.chain_id, self.genesis_hash, key, transaction["body"])
+        return transaction
 
     def sign_transfer(self, lifetime_ms: int | None = None) -> Json:
         action = {
@@ -122,6 +139,9 @@ class Workload:
 
     async def submit_new(self, node: Endpoint, transaction: Json) -> None:
         self.transactions.append(transaction)
+        if self.has_all_routes and self.random.random() < 0.2:
+            self.unresolved[compute_id(self.chain_id, transaction["body"])] = transaction
+            await self.client.send_request(node, "submit_without_wait", transaction)
         if self.random.random() < 0.2:
             self.spawn(self.submit(self.select_node(), transaction))
         if await self.submit(node, transaction) or await self.submit(self.select_node(), transaction):
@@ -136,7 +156,11 @@ class Workload:
         elif kind == "batch":
             batch = [self.sign_transfer() for _ in range(3)]
             self.transactions += batch
-            await self.client.send_request(node, "batch", {"transactions": [*batch, batch[0]]})
+            if self.has_all_routes and self.random.random() < 0.7:
+                old_transfers = [t for t in [self.random.choice(self.transactions)] if is_transfer(t)]
+                await self.client.send_request(node, "binary_batch", {"transactions": batch * 2 + old_transfers})
+            else:
+                await self.client.send_request(node, "batch", {"transactions": [*batch, batch[0]]})
         elif kind == "stake":
             await self.change_stake(node)
         elif kind == "vote" and self.has_votes:
@@ -172,6 +196,19 @@ class Workload:
         keys = [*self.list_validator_keys(), self.keys[-1]]
         for key in self.random.sample(keys, self.random.randint(1, min(len(keys), 8))):
             self.spawn(self.submit_new(node, self.sign_as_validator(key, action)))
+
+    async def vote_for_fee(self, fee: int) -> bool:
+        """Returns whether `fee` is in effect. Otherwise every owner votes for it, unless it is scheduled."""
+        exchange = await self.client.send_request(self.select_node(), "governance")
+        if exchange.status != 200:
+            return False
+        schedule = [exchange.body, *exchange.body["scheduled_parameters"]]
+        fees = [int(item["parameters"].get("transaction_fee", 0)) for item in schedule]
+        if fee not in fees:
+            action = {"type": "vote", "proposal": {"type": "set_parameters", "changes": {"transaction_fee": str(fee)}}}
+            votes = [self.sign(key, action, 20_000) for key in self.list_validator_keys()]
+            await asyncio.gather(*(self.submit_new(self.select_node(), vote) for vote in votes))
+        return fees[0] == fee
 
     def sign_as_validator(self, owner_key: Ed25519PrivateKey, action: Json) -> Json:
         """Signs half of the actions that an operator may send with the last operator key of `owner_key`."""
@@ -218,8 +255,23 @@ class Workload:
         if self.last_acknowledged:
             for transaction in (self.last_acknowledged, random.choice(self.transactions)):
                 reads.append(("transaction", compute_id(self.chain_id, transaction["body"])))
+        if self.has_all_routes and log_size > 1:
+            reads += self.list_further_reads()
         expires_at_ms = self.client.clock.get_time_ms() + random.randint(-5_000, 1_000)
         return [*reads, ("transaction", format_id(expires_at_ms, random.randbytes(32)))]
+
+    def list_further_reads(self) -> list[tuple[str, Any]]:
+        random, log_size = self.random, self.client.log_size
+        # The last own account sends stake changes, across which a node reports no past balance.
+        account = random.choice(self.own_accounts[:-1])
+        any_account = random.choice([account, account, *self.operator_keys])
+        reads: list[tuple[str, Any]] = [("profiles", ""), ("governance", ""), ("balance_proof", [any_account])]
+        reads += [(route, random.randint(0, self.client.epoch + 1)) for route in ("epoch_start", "weights")]
+        for position in (log_size - 1, random.randrange(log_size)):
+            reads += [(route, position) for route in ("binary_log_page", "proved_page", "status_at")]
+            reads += [(route, [any_account, position]) for route in ("account_entries", "account_proved_page")]
+            reads += [("past_balance", [account, position]), ("balance_proof_at", [any_account, position])]
+        return [*reads, ("consistency_proof", [random.randrange(1, log_size), log_size, log_size - 1])]
 
     async def read_once(self) -> None:
         node = self.select_node()
