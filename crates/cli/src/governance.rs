@@ -3,9 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use handoff_client::api::parse_account;
+use handoff_client::api::{ErrorCode, SuspendedValidator, parse_account};
+use handoff_client::{ClientError, NodeClient};
 use handoff_node::files::{self, FileError};
 use handoff_types::{AccountId, Action, Epoch, ParameterChanges, Proposal, Stake};
+use serde_json::Value;
 
 use crate::nodes::Nodes;
 use crate::output::Output;
@@ -131,11 +133,34 @@ impl ProposalCommand {
     }
 }
 
+/// A text table omits objects, so this encodes each proposal and each scheduled set of parameters as JSON.
+fn summarize_governance(mut governance: Value) -> Value {
+    for (list, field) in [("proposals", "proposal"), ("scheduled_parameters", "parameters")] {
+        for row in governance.get_mut(list).and_then(Value::as_array_mut).into_iter().flatten() {
+            let object = row.as_object_mut().and_then(|fields| fields.shift_remove(field));
+            row[field] = object.unwrap_or_default().to_string().into();
+        }
+    }
+    governance
+}
+
+/// Returns no validator if the application lacks the staking module.
+pub async fn fetch_suspended_validators(
+    node: &NodeClient,
+) -> Result<Vec<SuspendedValidator>, ClientError> {
+    match node.get_governance().await {
+        Err(error) if error.get_code() == Some(ErrorCode::UnknownRoute) => Ok(Vec::new()),
+        result => result.map(|governance| governance.suspended_validators),
+    }
+}
+
 impl Command {
     pub async fn run_command(self, output: &Output) -> Result<()> {
         match self {
             Self::Show(nodes) => {
-                output.print_result(&nodes.query(async |node| node.get_governance().await).await?)
+                let governance = nodes.query(async |node| node.get_governance().await).await?;
+                let result = serde_json::to_value(governance)?;
+                output.print_with_summary(&result, &summarize_governance(result.clone()))
             }
             Self::Vote(command) => {
                 command.send_action(|proposal| Action::Vote { proposal }, output).await

@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 
 use crate::config::{ConfigPath, check_local_genesis, create_local_client};
 use crate::exit::Exit;
+use crate::governance::fetch_suspended_validators;
 use crate::output::{Output, print_progress};
 use crate::passphrases::{self, Encryption, PassphrasePath};
 
@@ -128,8 +129,11 @@ fn select_retained(identities: &[PublicKey], named: &HashSet<PublicKey>) -> Vec<
 async fn fetch_named_identities(config: &Config) -> Result<HashSet<PublicKey>> {
     let node = create_local_client(config)?;
     // A key moves from the pending set to the frozen and the current one, so this order misses none.
+    // It also moves to and from the suspended set, which is therefore read before and after them.
+    let mut suspended = fetch_suspended_validators(&node).await?;
     let next = node.get_next_validators().await?;
     let current = node.get_current_epoch().await?;
+    suspended.extend(fetch_suspended_validators(&node).await?);
     let status = node.get_status().await?;
     check_local_genesis(config, &status)?;
     if status.checkpoint_epoch < Some(current.epoch) {
@@ -137,7 +141,9 @@ async fn fetch_named_identities(config: &Config) -> Result<HashSet<PublicKey>> {
         return Err(Exit::Unavailable.create_error(message));
     }
     let future = next.frozen.into_iter().chain([next.pending]).flat_map(|set| set.validators);
-    Ok(future.chain(current.validators).map(|member| member.keys.identity_key).collect())
+    let keys = future.chain(current.validators).map(|member| member.keys);
+    let keys = keys.chain(suspended.into_iter().map(|member| member.keys));
+    Ok(keys.map(|keys| keys.identity_key).collect())
 }
 
 impl Command {

@@ -3,8 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use handoff_client::NodeClient;
-use handoff_client::api::{ErrorCode, SuspendedValidator};
+use handoff_client::api::SuspendedValidator;
 use handoff_network::{Network, Settings};
 use handoff_node::files::Seed;
 use handoff_signer::Keyring;
@@ -13,6 +12,7 @@ use handoff_types::{
 };
 
 use crate::exit::Exit;
+use crate::governance::fetch_suspended_validators;
 use crate::nodes::Nodes;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -105,12 +105,7 @@ impl ReachabilityCheck {
             return round_trip.map(drop).context(advice);
         }
         let sets = nodes.query(async |node| node.get_next_validators().await).await?;
-        let fetch_suspended = async |node: &NodeClient| match node.get_governance().await {
-            // An application without the staking module has no suspensions.
-            Err(error) if error.get_code() == Some(ErrorCode::UnknownRoute) => Ok(Vec::new()),
-            result => result.map(|governance| governance.suspended_validators),
-        };
-        let suspended = nodes.query(fetch_suspended).await?;
+        let suspended = nodes.query(fetch_suspended_validators).await?;
         let suspended = Vec::from_iter(suspended.into_iter().map(
             |SuspendedValidator { account, stake, keys, address, .. }| Validator {
                 account,

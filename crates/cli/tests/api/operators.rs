@@ -56,11 +56,26 @@ async fn read_balance(cluster: &Cluster, account: &AccountId) -> Result<Amount> 
 }
 
 /// Adds keys to the node in `directory`, and returns the result of proving them into `output_path`.
-async fn prove_new_keys(directory: &Path, owner: AccountId, output_path: &Path) -> Result<Value> {
+pub async fn prove_new_keys(
+    directory: &Path,
+    owner: AccountId,
+    output_path: &Path,
+) -> Result<Value> {
     run_command(directory, "keys add", 0).await?;
     let mut command = build_command(directory, &format!("keys prove --json --account {owner}"));
     let output = command.args(["--chain-name", CHAIN_NAME, "--output"]).arg(output_path).output();
     Ok(serde_json::from_slice(&output.await?.stdout)?)
+}
+
+/// Writes `other.json` with keys that no node has, and returns their identity key.
+pub async fn prove_foreign_keys(directory: &Path, owner: AccountId) -> Result<String> {
+    let other_directory = &directory.join("other");
+    std::fs::create_dir(other_directory)?;
+    for arguments in ["config init", "keys generate"] {
+        run_command(other_directory, arguments, 0).await?;
+    }
+    let proof = prove_new_keys(other_directory, owner, &directory.join("other.json")).await?;
+    Ok(proof["identity_key"].as_str().context("the proof has no identity key")?.into())
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -155,15 +170,9 @@ async fn a_node_warns_of_a_rotation_to_keys_that_it_lacks_until_the_owner_undoes
     let output = build_command(directory, &arguments).output().await?;
     assert!(String::from_utf8(output.stderr)?.contains("only with --operator-key"));
 
-    let other_directory = &directory.join("other");
-    std::fs::create_dir(other_directory)?;
-    for arguments in ["config init", "keys generate"] {
-        run_command(other_directory, arguments, 0).await?;
-    }
-    let proof = prove_new_keys(other_directory, owner, &directory.join("other.json")).await?;
+    let identity_key = &prove_foreign_keys(directory, owner).await?;
     let rotation = "validator rotate-keys --skip-reachability-check --keys";
     run_as_operator(&cluster, 0, &format!("{rotation} other.json")).await?;
-    let identity_key = proof["identity_key"].as_str().context("the proof has no identity key")?;
     let has_warning =
         |status: &Status| status.warnings.iter().any(|warning| warning.contains(identity_key));
     wait_for_status(cluster.get_node(0), has_warning).await?;

@@ -363,7 +363,10 @@ impl DiagnosisMonitor {
             observation.list_missing_validators((state.get_epoch(), set), |_| None);
         let address_warning = describe_unreachable_address(node, replica, &own_identities)
             .filter(|_| !has_old_state(own_activity));
-        let key_warning = describe_foreign_keys(replica, &own_identities)
+        let recorded_account =
+            (node.latest.findings.borrow().validator.as_ref()).map(|record| record.account);
+        let recorded_account = recorded_account.filter(|_| !node.is_standby());
+        let key_warning = describe_foreign_keys(replica, &own_identities, recorded_account)
             .filter(|_| !has_old_state(own_activity));
         let mut diagnosis = Diagnosis {
             has_foreign_next_keys: key_warning.is_some(),
@@ -378,7 +381,7 @@ impl DiagnosisMonitor {
             total_stake: Amount(set.get_total_stake()),
             late_handoff: observation.find_late_handoff(),
             upgrade: self.upgrades.update_progress(node, replica),
-            suspension: find_own_suspension(&replica.head_state, &own_identities)
+            suspension: find_own_suspension(&replica.head_state, &own_identities, recorded_account)
                 .filter(|_| !has_old_state(own_activity)),
             disk: node.latest.findings.borrow().disk_usage,
         };

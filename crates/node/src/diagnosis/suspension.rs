@@ -3,15 +3,19 @@
 use handoff_api::Suspension;
 use handoff_chain::Snapshot;
 use handoff_staking::Staking;
-use handoff_types::{Epoch, PublicKey};
+use handoff_types::{AccountId, Epoch, PublicKey};
 
-/// Returns the suspension of the validator that has one of `own_identities`.
+/// Returns the suspension of the validator that has one of `own_identities`, or `recorded_account`.
 pub(super) fn find_own_suspension(
     state: &Snapshot,
     own_identities: &[PublicKey],
+    recorded_account: Option<AccountId>,
 ) -> Option<Suspension> {
-    let (member, first_epoch) = (Staking::find_in_snapshot(state)?.iter_suspended_members())
-        .find(|(member, _)| own_identities.contains(&member.keys.identity_key))?;
+    let (member, first_epoch) =
+        (Staking::find_in_snapshot(state)?.iter_suspended_members()).find(|(member, _)| {
+            own_identities.contains(&member.keys.identity_key)
+                || Some(member.account) == recorded_account
+        })?;
     Some(Suspension { account: member.account, first_epoch })
 }
 

@@ -4,7 +4,7 @@ use handoff_api::{AbsenceReason, DiskUsage, MissingValidator};
 use handoff_engine::{MemberIdentity, ReplicaStatus};
 use handoff_network::{Activity, DuplicateProcess};
 use handoff_sync::SyncStatus;
-use handoff_types::{Amount, PublicKey, Validator};
+use handoff_types::{AccountId, Amount, PublicKey, Validator};
 
 use super::{Diagnosis, sum_stake};
 use crate::disk_usage::is_disk_filling;
@@ -249,14 +249,20 @@ pub(super) fn describe_unreachable_address(
 }
 
 /// Reports a rotation of this node's validator to keys that it lacks, while the owner can still undo it.
+/// `recorded_account` identifies a validator outside the current set, such as a suspended one.
 pub(super) fn describe_foreign_keys(
     replica: &ReplicaStatus,
     own_identities: &[PublicKey],
+    recorded_account: Option<AccountId>,
 ) -> Option<String> {
-    let Validator { account, keys, .. } = &replica.view.get_validators()[replica.own_index?];
-    let is_own = |key: &PublicKey| *key == keys.identity_key || own_identities.contains(key);
+    let set = replica.view.get_validators();
+    let (account, voting_key) = match replica.own_index {
+        Some(index) => (set[index].account, Some(set[index].keys.identity_key)),
+        None => (recorded_account.filter(|account| set.find_account(account).is_none())?, None),
+    };
+    let is_own = |key: &PublicKey| Some(*key) == voting_key || own_identities.contains(key);
     let find_foreign_key = |members: &[MemberIdentity]| {
-        let member = members.iter().find(|member| member.account == *account)?;
+        let member = members.iter().find(|member| member.account == account)?;
         // After a change of owner, the account may have joined with another validator.
         (!members.iter().any(|member| is_own(&member.identity_key))).then_some(member.identity_key)
     };
