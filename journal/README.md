@@ -155,6 +155,7 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [Publishing to, reading from and restoring from an object store](measurements/object-stores.md)
 - [Latency through a handoff on one machine](measurements/one-machine-latency.md)
 - [Operator drills](measurements/operator-drills.md)
+- [A new tester follows the operators' procedures](measurements/operator-procedures.md)
 - [Real TCP under loss at an MTU of 1,500](measurements/packet-loss.md)
 - [Peaks on separate machines](measurements/peaks-on-separate-machines.md)
 - [Recoveries, applications and the running upgrade, tested from the manual](measurements/procedures-under-faults-0-6.md)
@@ -519,6 +520,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [`submit` let valid files expire beside a silent node](bugs/submit-expires-files-behind-silent-node.md)
 - [`submit` printed fewer results than files, and named none](bugs/submit-results-without-names.md)
 - [A successor that could not propose did not resign](bugs/successor-proposed-without-voting.md)
+- [Key pruning and the key warning overlooked suspended validators](bugs/suspended-keys-were-overlooked.md)
 - [A killed key command left a plain copy of the seeds](bugs/temporary-key-file-survived.md)
 - [An adversary that never led got an honest leader timed out](bugs/timeout-under-an-honest-leader.md)
 - [`transfer` paid and exited with 1](bugs/transfer-exit-code.md)
