@@ -142,6 +142,7 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [From the journal to the disk: each stage against its floor](measurements/execution-pipeline.md)
 - [Fault scenarios at 150 processes](measurements/fault-scenarios.md)
 - [Figures of releases 0.4.0 and 0.5.0](measurements/figures-of-0-5.md)
+- [The first fresh seeds under protocol version 6](measurements/first-campaign-of-version-6.md)
 - [Short fuzzing runs before release 0.6.0](measurements/fuzzing-before-0-6.md)
 - [A handoff on shared cores](measurements/handoff-on-shared-cores.md)
 - [Ten reproductions that were inconclusive on 0.5.0](measurements/inconclusive-reproductions.md)

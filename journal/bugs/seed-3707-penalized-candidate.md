@@ -10,3 +10,6 @@ the replica's penalty is a second filter in front of it.
 
 **Rejected: exempting pongs from the penalty too.** If every node has penalized the candidate, all of them now skip it without a dispute. With the exemption, they would hand the term to a
 validator whose proposals they drop.
+
+**State.** Protocol version 6 has since gained presence proofs, which a voter forwards to the leader, so they pass the leader's penalty. That follows from reading the code: no test has a penalized candidate,
+and later commits moved the seed off the fault.
