@@ -494,6 +494,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A validator whose slow clock prevents its votes did not count as inactive](bugs/slow-clock-never-inactive.md)
 - [A validator with a slow clock signs `Ready` during another's outage](bugs/slow-clock-ready-after-outage.md)
 - [The `Ready` of a validator with a slow clock stopped a healthy chain](bugs/slow-clock-signed-ready.md)
+- [Each new epoch forgot the slow disk that the quorum needs](bugs/slow-disk-forgotten-at-a-handoff.md)
 - [One slow disk in the quorum caused endless view changes](bugs/slow-disk-in-the-quorum.md)
 - [A validator with a slow disk stays ready while it does not vote](bugs/slow-disk-nonvoter-stays-ready.md)
 - [A disk that became slow was not reported while terms timed out](bugs/slow-disk-unreported-during-view-changes.md)

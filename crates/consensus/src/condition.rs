@@ -171,13 +171,9 @@ impl NetworkCondition {
         (health, get_round_trip): (&PeerHealth, RoundTrips),
         now: Duration,
     ) {
-        let get_sync = |index| match self.reports.get(&index) {
-            _ if get_round_trip(index).is_none() || health[index].is_silent(now) => Duration::MAX,
-            Some(report)
-                if is_within(health[index].answered_at, self.tuning.term_duration, now) =>
-            {
-                report.sync
-            }
+        let get_sync = |index| match &health[index] {
+            peer if get_round_trip(index).is_none() || peer.is_silent(now) => Duration::MAX,
+            peer if is_within(peer.answered_at, self.tuning.term_duration, now) => peer.sync_delay,
             _ => Duration::ZERO,
         };
         // No quorum remains without this much stake, which may be exactly 1/3.

@@ -29,6 +29,8 @@ pub(crate) struct PeerRecord {
     pub bypassed_at: Option<Duration>,
     /// How long its votes usually wait for its threads and its disk, by its own announcement.
     pub vote_delay: Duration,
+    /// The sync time in the validator's last pong to a sampled ping. The next epoch inherits it.
+    pub sync_delay: Duration,
     /// A leader ended a term early for it.
     pub abstained_at: Option<Duration>,
     /// The validator has sent an invalid certificate or relayed proposal, so this node does not depend on it.

@@ -94,9 +94,11 @@ impl Consensus {
                     MAX_SYNC_DELAY
                 };
                 let sync_delay = Duration::from_millis(sync_delay_ms.into()).min(limit);
-                if let Some(delay) = self.condition.record_pong((id, sender), sync_delay, now)
-                    && !self.outbox.is_own(sender)
-                {
+                let queue_delay = self.condition.record_pong((id, sender), sync_delay, now);
+                if queue_delay.is_some() {
+                    self.health[sender].sync_delay = sync_delay;
+                }
+                if let Some(delay) = queue_delay.filter(|_| !self.outbox.is_own(sender)) {
                     self.condition.record_queue_delay(delay);
                     let peer_delay = Duration::from_millis(delay_ms.into());
                     self.resignation.record_pong(delay.max(self.own_votes.sync_delay), peer_delay);

@@ -5,9 +5,9 @@ use handoff_types::{ChainId, Domain, Term};
 
 use crate::{
     Config, ConsensusMessage, Content, Duration, Fault, GENESIS_TIME_MS, INDEFINITELY, NodeIndex,
-    Outcome, SECOND, Simulation, TIMEOUT, Verdict, Violation, are_all_nodes_current, drop_if,
-    filter_with_state, start_configured_network, start_default_network, wait_for_blocks,
-    wait_for_handoffs,
+    Outcome, SECOND, Simulation, Stage, TIMEOUT, Verdict, Violation, are_all_nodes_current,
+    drop_if, filter_with_state, get_phase, start_configured_network, start_default_network,
+    wait_for_blocks, wait_for_handoffs,
 };
 
 const BYZANTINE_NODE: NodeIndex = 0;
@@ -243,6 +243,29 @@ fn the_timeouts_adapt_to_one_slow_disk_that_the_quorum_needs() -> Outcome {
         simulation.run_for(30 * SECOND)?;
         let summary = simulation.check_latency(&[0, 2], 60 * SECOND, 6 * max_delay)?;
         assert_eq!(summary.refusal_count, 0, "{summary}");
+    }
+    Ok(())
+}
+
+/// The quorum needs node 1. A new epoch must not wait for its first pong to allow for that disk.
+#[test]
+fn the_timeouts_stay_adapted_to_a_slow_disk_across_handoffs() -> Outcome {
+    let mut config = Config::with_default_parameters(4, vec![1; 7]);
+    config.chain.epoch_duration_ms = 15_000;
+    let mut simulation = start_configured_network(config)?;
+    let max_delay = Duration::from_millis(1600);
+    let fault = Fault::SlowActor { actor_id: ActorId::Journal, max_delay };
+    simulation.inject_fault(&[1], fault, INDEFINITELY)?;
+    simulation.inject_fault(&[5, 6], Fault::Kill, INDEFINITELY)?;
+    simulation.run_for(30 * SECOND)?;
+    let count_timeouts = |simulation: &Simulation| simulation.get_status(0).unwrap().timeout_count;
+    for _ in 0..6 {
+        let phase = (get_phase(&simulation).0, Stage::Switching);
+        simulation.run_until(4 * TIMEOUT, |simulation| get_phase(simulation) >= phase)?;
+        let initial_count = count_timeouts(&simulation);
+        simulation.run_for(8 * SECOND)?;
+        assert_eq!(count_timeouts(&simulation), initial_count, "at the end of epoch {}", phase.0);
+        simulation.run_until(TIMEOUT, |simulation| get_phase(simulation).0 > phase.0)?;
     }
     Ok(())
 }
