@@ -244,6 +244,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A restored node spread a discarded later epoch](bugs/discarded-epoch-served.md)
 - [A displaced node never retired](bugs/displaced-node-never-retires.md)
 - [A displacement voided an accepted stake change](bugs/displacement-voided-change.md)
+- [The DKG waits for state roots](bugs/dkg-waits-for-state-roots.md)
 - [A dropped stake unbonded one epoch late](bugs/dropped-stake-unbonded-late.md)
 - [`--dry-run` showed no fee for a transaction that paid it](bugs/dry-run-showed-wrong-fee.md)
 - [Partial messages on duplicate connections counted against no limit](bugs/duplicate-connection-buffers.md)
@@ -360,6 +361,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [An outdated history file replaced the history of a state](bugs/old-history-file-replaces-state-history.md)
 - [A node of 0.3.0 that had never voted was refused after the upgrade](bugs/old-observer-refused.md)
 - [The old `Ready` of a connected member completed a late handoff](bugs/old-ready-of-connected-member.md)
+- [A placement can contain round-trip reports from an earlier term](bugs/outdated-round-trip-reports.md)
 - [A pause during a sync kept the chain stopped](bugs/outdated-sync-delay.md)
 - [An overload collapsed the throughput](bugs/overload-collapse.md)
 - [A leave and a join removed the lock on an owner change](bugs/owner-lock-reset.md)

@@ -59,7 +59,7 @@ An experiment moved the roots to an actor of their own at the normal priority. O
 | In their own actor | 13 gates, with a median of 2.4 and at most 11.4 |
 
 It is not merged. A further actor changes the order of events for every seed, and two of the first 186 simulator tests then failed: a vote audit took more than its two minutes, and an expected failure did not occur.
-Both seem to depend on the leader schedule, but neither was traced, and the other tests did not run.
+[The bug's entry](../bugs/dkg-waits-for-state-roots.md) has what was traced since.
 
 ## 20 million accounts
 

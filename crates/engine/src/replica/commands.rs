@@ -133,3 +133,38 @@ impl CommandPool {
             .or_else(|| self.announcements.get_batch().map(ReconfigurationCommand::Announcements))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use handoff_ledger::testing::{TestChain, build_parameters, derive_keys};
+    use handoff_signer::Signer;
+    use handoff_types::UNKNOWN_ROUND_TRIP_MS;
+
+    use super::*;
+
+    /// See `journal/bugs/outdated-round-trip-reports.md`.
+    #[test]
+    #[should_panic(expected = "the placement has an outdated report")]
+    fn a_placement_has_the_newest_report_of_each_landmark() {
+        let chain = TestChain::with_current_rules(4, build_parameters());
+        let (state, mut pool) = (chain.ledger.get_view(), CommandPool::default());
+        let validators = state.get_validators();
+        let mut add_report = |seed, round_trip_ms, now| {
+            let keys = derive_keys(seed);
+            let index = validators.find_identity(&keys.get_public_keys().identity_key).unwrap();
+            let report = keys.create_round_trip_report(state, index, &[1, 1, 1, round_trip_ms]);
+            pool.add_report(state, report, now).unwrap();
+        };
+        add_report(0, 1, Duration::ZERO);
+        let now = Duration::from_secs(60);
+        (0..3).for_each(|seed| add_report(seed, UNKNOWN_ROUND_TRIP_MS, now));
+
+        let command = pool.get_command(state, &state.lineage, now + REPORT_GRACE_PERIOD);
+        let Some(ReconfigurationCommand::Placement(placement)) = command else {
+            panic!("no placement is due");
+        };
+        let reports = placement.reports.iter();
+        let actual = Vec::from_iter(reports.map(|report| report.get_round_trip_ms(validators, 3)));
+        assert_eq!(actual, [UNKNOWN_ROUND_TRIP_MS; 3], "the placement has an outdated report");
+    }
+}

@@ -3,6 +3,7 @@
 
 mod fixture;
 mod generations;
+mod slow_state_roots;
 mod snapshots;
 mod stored_log;
 mod unknown_messages;
