@@ -69,11 +69,13 @@ class Audit:
         self.nodes, self.random = workload.nodes, workload.random
 
     async def read_until_served(self, route: str, argument: Any, node: Endpoint | None = None) -> Any:
-        """Retries on `node` while it is listed, or on random nodes, until the response is not retryable."""
+        """Retries on `node` while it is listed, or on random nodes. Only `node` may respond with `pruned`."""
 
         async def read_once() -> Any:
             target = node if node and node in self.nodes else self.workload.select_node()
             exchange = await self.client.send_request(target, route, argument)
+            if exchange.get_code() == "pruned" and target is not node:
+                return None
             return exchange.body if 0 < exchange.status < 429 else None
 
         description = f"{route} {str(argument)[:200]} on {node.name if node else 'any node'}"

@@ -6,6 +6,7 @@ It ends early if churn raises that fraction to 1/3.
 
 import asyncio
 import os
+import re
 import shutil
 import signal
 from pathlib import Path
@@ -37,6 +38,7 @@ SUSPENSION_KIND = "suspension"
 PRUNING_KIND = "pruning"
 OPTIONAL_KINDS = [SUSPENSION_KIND, PRUNING_KIND]
 RETAINED_LOG_ENTRIES = 5_000
+SNAPSHOT_INTERVAL = 5_000
 MAX_FAULTED_STAKE = 0.3
 MAX_ATTEMPTS = 8
 BLOCK_POLL_INTERVAL_S = 0.002
@@ -207,7 +209,9 @@ class FaultInjector:
             pruning_count = sum(other.name in settings for other in self.devnet.nodes)
             if node.name not in settings and 2 * (pruning_count + 1) < len(self.devnet.nodes):
                 path = node.data_directory.with_name("config.toml")
-                path.write_text(f"retained_log_entries = {RETAINED_LOG_ENTRIES}\n{path.read_text()}")
+                # A node prunes only behind a snapshot.
+                text = re.sub(r"snapshot_interval = \d+", f"snapshot_interval = {SNAPSHOT_INTERVAL}", path.read_text())
+                path.write_text(f"retained_log_entries = {RETAINED_LOG_ENTRIES}\n{text}")
                 settings[node.name] = RETAINED_LOG_ENTRIES
         await self.start_nodes(fault, nodes)
 
