@@ -136,10 +136,8 @@ fn the_chain_keeps_handing_off_while_40_percent_of_stake_dies() {
     let report = run_small_scenario("dying_stake");
     let handoffs = report["handoffs"].as_array().unwrap().iter();
     let lists = handoffs.filter_map(|handoff| handoff["suspended_validators"].as_array());
-    let suspended_count = lists.flatten().count() as u64;
-    assert!((3..=4).contains(&suspended_count), "{suspended_count} validators were suspended");
-    let changes = (sum_handoffs(&report, "left"), sum_handoffs(&report, "joined"));
-    assert_eq!(changes, (suspended_count, 0));
+    assert_eq!(lists.flatten().count(), 4);
+    assert_eq!((sum_handoffs(&report, "left"), sum_handoffs(&report, "joined")), (4, 0));
 }
 
 /// Asserts that each fault's node led, and that another led before the fault ended.
