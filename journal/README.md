@@ -161,6 +161,7 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [Peaks on separate machines](measurements/peaks-on-separate-machines.md)
 - [Recoveries, applications and the running upgrade, tested from the manual](measurements/procedures-under-faults-0-6.md)
 - [The promise checker at 150 validators](measurements/promise-check-of-0.5.0.md)
+- [The promise check of 0.6.0](measurements/promise-check-of-0.6.0.md)
 - [An independent check of the promises](measurements/promise-check.md)
 - [Speed of the PVSS and of certificates](measurements/pvss-performance.md)
 - [Two lossy recoveries and a sealed export on real processes](measurements/recoveries-with-generations.md)
