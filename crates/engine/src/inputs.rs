@@ -11,9 +11,8 @@ use handoff_signer::Keyring;
 use handoff_storage::JournalRecord;
 use handoff_sync::ProgressEvidence;
 use handoff_types::{
-    Block, ChainHead, Channel, Checkpoint, CommittedBlocks, EpochState, Hash, HashedTransaction,
-    Lineage, Peer, PublicKey, ReconfigurationCommand, SignedCheckpoint, VerifiedSignature,
-    VerifiedTransaction,
+    Block, ChainHead, Channel, CommittedBlocks, EpochState, Hash, HashedTransaction, Lineage, Peer,
+    PublicKey, ReconfigurationCommand, SignedCheckpoint, VerifiedSignature, VerifiedTransaction,
 };
 
 use crate::payload::{PayloadEvent, ReplicaUpdate};
@@ -129,17 +128,8 @@ pub enum KeysInput {
     /// Whether every key has recovered and the replica follows the chain.
     Ready(bool),
     Keyring(Keyring),
-    /// The state in which an epoch began. No [`KeysInput::Snapshot`] displaces it in the mailbox.
-    InitialState(Box<Snapshot>),
-    /// The state at any other checkpoint height.
+    /// The state at a checkpoint height.
     Snapshot(Box<Snapshot>),
-    Checkpoint(Box<Checkpoint>),
-}
-
-/// The inputs of the actor that computes state roots.
-pub enum HasherInput {
-    /// It is answered by [`KeysInput::Checkpoint`], and the state goes on to the sync actor.
-    ComputeCheckpoint(Box<Snapshot>),
 }
 
 pub struct FetchedChain {
@@ -257,7 +247,6 @@ declare_actors! {
     Verifier(VerifierInput),
     Executor(ExecutorInput),
     Payload(PayloadInput),
-    Hasher(HasherInput),
 }
 
 impl ActorId {

@@ -21,8 +21,8 @@ use handoff_types::{
 };
 
 use crate::{
-    ActorId, ActorInput, ArchiveInput, ExecutorInput, HasherInput, Input, JournalInput, KeysInput,
-    PayloadInput, ReplicaInput, SnapshotsInput, SyncInput, VerifierInput, WitnessStore,
+    ActorId, ActorInput, ArchiveInput, ExecutorInput, Input, JournalInput, KeysInput, PayloadInput,
+    ReplicaInput, SnapshotsInput, SyncInput, VerifierInput, WitnessStore,
 };
 
 /// Why the replica does not sign consensus messages yet.
@@ -216,7 +216,6 @@ pub struct Actors {
     pub verifier: BoxedActor<VerifierInput>,
     pub executor: BoxedActor<ExecutorInput>,
     pub payload: BoxedActor<PayloadInput>,
-    pub hasher: BoxedActor<HasherInput>,
 }
 
 impl Actors {
@@ -231,7 +230,6 @@ impl Actors {
             Input::Verifier(input) => self.verifier.handle_input(input, host),
             Input::Executor(input) => self.executor.handle_input(input, host),
             Input::Payload(input) => self.payload.handle_input(input, host),
-            Input::Hasher(input) => self.hasher.handle_input(input, host),
         }
     }
 
@@ -250,7 +248,6 @@ impl Actors {
             ActorId::Verifier => self.verifier.poll(host),
             ActorId::Executor => self.executor.poll(host),
             ActorId::Payload => self.payload.poll(host),
-            ActorId::Hasher => self.hasher.poll(host),
         }
     }
 }

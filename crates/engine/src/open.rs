@@ -16,7 +16,6 @@ use handoff_types::{
 use crate::archive::Archive;
 use crate::executor::Executor;
 use crate::freshness::{check_record, refuse_missing_key, refuse_observer_membership};
-use crate::hasher::StateHasher;
 use crate::journal::JournalWriter;
 use crate::keys::KeyManager;
 use crate::payload::PayloadActor;
@@ -153,7 +152,6 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
         verifier: Box::new(verifier),
         executor: Box::new(Executor::new(ledger, storage.clone(), versions)?),
         payload: Box::new(payload),
-        hasher: Box::new(StateHasher),
     };
     Ok(Engine { actors, storage })
 }

@@ -6,7 +6,7 @@ use handoff_types::{LogEntry, Transaction};
 
 use crate::payload::ReplicaEvent;
 use crate::{
-    ArchiveInput, ExecutorInput, HasherInput, JournalInput, KeysInput, PayloadInput, ReplicaInput,
+    ArchiveInput, ExecutorInput, JournalInput, KeysInput, PayloadInput, ReplicaInput,
     SnapshotsInput, SyncInput, VerifierInput,
 };
 
@@ -104,7 +104,7 @@ impl QueuedInput for SnapshotsInput {
 impl QueuedInput for KeysInput {
     fn get_overflow_policy(&self) -> OverflowPolicy {
         match self {
-            Self::InitialState(_) | Self::Snapshot(_) => OverflowPolicy::KeepNewest,
+            Self::Snapshot(_) => OverflowPolicy::KeepNewest,
             _ => OverflowPolicy::BoundedBySender,
         }
     }
@@ -115,5 +115,3 @@ impl QueuedInput for SyncInput {}
 impl QueuedInput for VerifierInput {}
 
 impl QueuedInput for ExecutorInput {}
-
-impl QueuedInput for HasherInput {}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_engine::{
-    Actor, ActorId, ActorInput, ArchiveInput, EngineError, ExecutorInput, HasherInput, Host, Input,
+    Actor, ActorId, ActorInput, ArchiveInput, EngineError, ExecutorInput, Host, Input,
     JournalInput, KeysInput, Notification, PayloadInput, ReplicaInput, ReplicaStatus, Resolution,
     SnapshotsInput, SyncInput, VerifierInput,
 };
@@ -34,7 +34,6 @@ pub(crate) struct Mailboxes {
     pub verifier: Arc<Mailbox<VerifierInput>>,
     pub executor: Arc<Mailbox<ExecutorInput>>,
     pub payload: Arc<Mailbox<PayloadInput>>,
-    pub hasher: Arc<Mailbox<HasherInput>>,
     /// The replica and the payload actor each see some stages of a transaction.
     tracer: Arc<Mutex<StageTracer>>,
 }
@@ -51,7 +50,6 @@ impl Mailboxes {
             Input::Verifier(input) => self.verifier.push_with_permit(input, permit),
             Input::Executor(input) => self.executor.push_with_permit(input, permit),
             Input::Payload(input) => self.payload.push_with_permit(input, permit),
-            Input::Hasher(input) => self.hasher.push_with_permit(input, permit),
         }
     }
 

@@ -173,7 +173,7 @@ pub fn run_application_node<A: Application>(
         signal_runtime.block_on(run_loader(&mut stop_signal, load))?
     };
     let Some((Engine { actors, storage }, witnesses)) = engine else { return Ok(()) };
-    let hasher_thread = HasherThread::spawn(&failures)?;
+    let keys_thread = KeysThread::spawn(&failures)?;
 
     let http_runtime = build_runtime()?;
     let api_listener = http_runtime.block_on(async { bind_listener(config.api_address) });
@@ -214,22 +214,11 @@ pub fn run_application_node<A: Application>(
         (node.network.get_local_address(), api_listener.local_addr()?);
     tracing::info!(%listen_address, %api_address, version = env!("CARGO_PKG_VERSION"), "started");
 
-    let Actors {
-        replica,
-        journal,
-        archive,
-        snapshots,
-        keys,
-        sync,
-        verifier,
-        executor,
-        payload,
-        hasher,
-    } = (hooks.wrap_actors)(actors, &node_keys.active);
+    let Actors { replica, journal, archive, snapshots, keys, sync, verifier, executor, payload } =
+        (hooks.wrap_actors)(actors, &node_keys.active);
     let launcher =
         Launcher { node: &node, mailboxes: &mailboxes, failures: &failures, is_cpu_bound };
-    hasher_thread.start_task(launcher.build_task(hasher, &mailboxes.hasher));
-    launcher.spawn_actor(keys, &mailboxes.keys)?;
+    keys_thread.start_task(launcher.build_task(keys, &mailboxes.keys));
     let replica_thread = launcher.spawn_actor(replica, &mailboxes.replica)?;
     let journal_thread = launcher.spawn_actor(journal, &mailboxes.journal)?;
     launcher.spawn_actor(archive, &mailboxes.archive)?;
@@ -484,9 +473,7 @@ impl Launcher<'_> {
         let is_cpu_bound = self.is_cpu_bound;
         Box::new(move || {
             match T::ACTOR_ID {
-                ActorId::Keys | ActorId::Hasher | ActorId::Snapshots if is_cpu_bound => {
-                    process::set_idle_priority()
-                }
+                ActorId::Keys | ActorId::Snapshots if is_cpu_bound => process::set_idle_priority(),
                 ActorId::Replica if is_cpu_bound => process::set_batch_priority(BROADCAST_TIME),
                 _ => {}
             }
@@ -526,20 +513,20 @@ async fn run_loader<T: Send + 'static>(
     }
 }
 
-/// The hasher's thread before it has its task. It must be the first thread that starts after the
+/// The keys actor's thread before it has its task. It must be the first thread that starts after the
 /// loader has ended, so that it inherits the loader's arena.
 ///
 /// glibc reuses freed memory only for threads of the arena that allocated it. In another arena, each
 /// page that it copies for a checkpoint would leave a permanent hole, up to a second copy of the state
 /// (`journal/measurements/large-data.md`).
-struct HasherThread {
+struct KeysThread {
     task_sender: oneshot::Sender<Task>,
 }
 
-impl HasherThread {
+impl KeysThread {
     fn spawn(failures: &mpsc::UnboundedSender<NodeError>) -> io::Result<Self> {
         let (reply_sender, reply_receiver) = oneshot::channel();
-        spawn_thread("hasher".into(), failures, move || {
+        spawn_thread("keys".into(), failures, move || {
             // This allocation selects the arena before the caller starts another thread.
             let (task_sender, task_receiver) = oneshot::channel::<Task>();
             reply_sender.send(task_sender).ok();

@@ -400,11 +400,7 @@ impl Simulation {
         };
         let usual_delay_ms = match actor_id {
             _ if self.config.hardware.is_some() => 0,
-            ActorId::Replica
-            | ActorId::Verifier
-            | ActorId::Executor
-            | ActorId::Payload
-            | ActorId::Hasher => 1,
+            ActorId::Replica | ActorId::Verifier | ActorId::Executor | ActorId::Payload => 1,
             _ => 5,
         };
         let max_delay =

@@ -330,10 +330,7 @@ impl Replica {
             if let Some(snapshot) = &executed.checkpoint
                 && !lacks_generation(snapshot, &self.generations.lineage)
             {
-                host.post(match snapshot.is_initial_state() {
-                    true => KeysInput::InitialState(Box::new(snapshot.clone())),
-                    false => KeysInput::Snapshot(Box::new(snapshot.clone())),
-                });
+                host.post(KeysInput::Snapshot(Box::new(snapshot.clone())));
             }
         }
         self.adopt_chain_state(host);
