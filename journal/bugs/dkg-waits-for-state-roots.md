@@ -5,8 +5,8 @@
 **Cause.** The keys actor computes each checkpoint's state root inside its poll, on a low-priority thread. A freeze or a DKG message that arrives meanwhile waits in its mailbox.
 A root's work grows with the time since the previous root, so on a busy machine the roots get longer.
 
-**State.** The bug is open. Commit `bcb49a80` on the branch `state-hasher` moves the roots to an actor of their own at the normal priority, which cut the longest gate to 11.4 s.
-Commit `94440a8b` on `state-hasher-2` has it on a later base, with its documents and two scenarios. It is not merged, for these reasons:
+**State.** The bug is open. Commit `d90cd1fa` moves the roots to an actor of their own at the normal priority, which cut the longest gate to 11.4 s.
+It has its documents and two scenarios, and the next commit reverts it, for these reasons:
 
 | Test with that commit | Result |
 | --- | --- |

@@ -37,3 +37,43 @@ So only fewer hops would help, and [each of those options](../decisions/routes-o
 
 **My mistakes on this cluster** cost about 35 core-hours. A variable of my script leaked out of a function, so three runs started the first run's nodes again. And I gave the cluster back in the same step as the fetch, which
 had left out the report of the run without jitter.
+
+## 1,000 validators
+
+The simulator went first, with one core for each node, 2,000 transfers/s and the ten largest paused. It had a steady p50 of 506, a handoff p99 of 631, a worst window of 922 and a gate of 3,332. That took 53 minutes of one core and 25 GB.
+
+Commit `2c37040b` then ran `scale_1000` once with seed 40301, on 205 hosts with five cores and five nodes each. All 20 pauses took place, no term timed out, and P1 to P5 held over 157,526 entries.
+
+| Steady p50, p99 | The two handoffs' p99 | Gap | Gates | Cores of 1,025 nodes | Requests for each transfer |
+| --- | --- | --- | --- | --- | --- |
+| 462, 667 | 906, 929 | 301 | 3,359, 3,168 | 221 | 1.12 |
+
+So the targets of 1,000 and 4,000 are met. The handoffs are 300 ms slower than simulated, at twice the rate, which I did not trace. The ten largest hold only 12% of this set's stake.
+
+## The reference run beside 0.5.0
+
+Commit `2c37040b` alternated with `ceff588`, each with its own harness, and without trace logs. No run had a violation or an unacknowledged transfer. *Steal* is the cores that a host lost to other guests: the median host's, and the 90th percentile.
+The runs with another condition came afterwards, on the same hosts.
+
+| Seed | Program | Steady p50 | The four handoffs' p99 | Worst window | Gap | Timeouts | Gate | Cores of 170 nodes | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 40411 | New | 395 | 480, 544, 584, 589 | 664 | 115 | 0 | 1,811 | 52.8 | 0.20, 0.81 |
+| | 0.5.0 | 407 | 503, 581, 711, 537 | 808 | 236 | 0 | 1,824 | 51.4 | 0.17, 0.69 |
+| | New, 40 ms blocks | 374 | 439, 494, 494, 516 | 553 | 64 | 0 | 1,644 | 40.3 | 0.10, 0.57 |
+| 40412 | New | 382 | 482, 473, 556, 555 | 614 | 76 | 0 | 1,800 | 53.1 | 0.18, 0.67 |
+| | 0.5.0 | 393 | 495, 618, 670, 573 | 695 | 112 | 0 | 1,748 | 53.5 | 0.16, 0.63 |
+| | New, 40 ms blocks | 392 | 475, 486, 536, 577 | 581 | 61 | 0 | 1,829 | 43.6 | 0.21, 0.90 |
+| 40413 | New | 357 | 451, 441, 597, 527 | 597 | 125 | 0 | 1,825 | 51.7 | 0.12, 0.64 |
+| | 0.5.0 | 381 | 487, 495, 688, 593 | 810 | 149 | 0 | 1,816 | 51.1 | 0.11, 0.58 |
+| | New, 40 ms blocks | 364 | 475, 486, 520, 1,426 | 1,426 | 806 | 1 | 2,041 | 42.0 | 0.13, 0.82 |
+| 40421 | New, jitter and loss | 460 | 544, 703, 639, 647 | 704 | 97 | 0 | 1,948 | 52.1 | 0.13, 0.68 |
+| 40422 | New, jitter and loss | 445 | 546, 607, 579, 581 | 720 | 74 | 0 | 1,872 | 52.7 | 0.16, 0.70 |
+| 40431 | New, `capacity` | 2,387 | 9,886, 7,184, 9,635 | 10,126 | 953 | 0 | 2,220 | 122.2 | 0.15, 0.60 |
+
+**All three runs miss 530,** which [three runs of `8de622c`](peaks-on-separate-machines.md#is-the-reference-run-slower-than-before) had met on other hosts at 45 cores. The hosts are the likely cause, since the p50 follows the steal.
+But I did not run `8de622c` on these hosts, and 0.5.0 was no slower here than on [earlier ones](reference-runs-of-0-6.md#the-result), so **a regression since `8de622c` is not excluded.** Alternate those two commits first.
+`capacity` committed 85,978/s here, and had no traces.
+
+**25 blocks a second save a fifth of the CPU time,** and on these hosts cost no latency. That still misses 0.22 cores here, and by proportion would meet it on the quieter hosts, where it should add 15 ms to a p99 that has 3 ms to spare.
+Its one timeout came with the leader and 31% of the stake paused, and is not traced. A fourth such run, with seed 40203 on the first cluster, had a p50 of 388 and a worst window of 826 at 41.3 cores. So the default stays at 25 ms.
+An interval that follows the validators' measured condition could get both results, and is not built.
