@@ -1,6 +1,6 @@
-//! Measures how soon a standby votes: `failover_latency HANDOFF_BINARY BENCH_BINARY DIRECTORY`.
+//! Measures how soon a standby votes: `failover_latency HANDOFF_BINARY BENCH_BINARY DIRECTORY VALIDATORS`.
 //!
-//! Seven validators run on this machine under load. One has a remote signer and two nodes, which run
+//! The validators run on this machine under load. One has a remote signer and two nodes, which run
 //! as `handoff-bench node`. Each fault hits the active node. The time ends when the other node has
 //! obtained the signature of a vote.
 
@@ -101,7 +101,12 @@ async fn measure_failover(
     Ok(duration)
 }
 
-async fn run_measurements(binary: &Path, bench_binary: &Path, directory: &Path) -> Result<()> {
+async fn run_measurements(
+    binary: &Path,
+    bench_binary: &Path,
+    directory: &Path,
+    validator_count: usize,
+) -> Result<()> {
     let settings = LoadSettings { rate: TRANSFERS_PER_SECOND, ..LoadSettings::default() };
     let spec = NetworkSpec {
         chain_name: "failover-latency".into(),
@@ -109,10 +114,10 @@ async fn run_measurements(binary: &Path, bench_binary: &Path, directory: &Path) 
         protocol_version: Default::default(),
         keys: handoff_devnet::KeySource { seed: rand::random() },
         parameters: Parameters { epoch_duration_ms: 5000, ..Parameters::default() },
-        stakes: vec![Stake(1000); 7],
+        stakes: vec![Stake(1000); validator_count],
         load_account_count: settings.accounts,
     };
-    let cluster = LocalCluster::create_with_shared_cores(spec, directory, &[binary.into()], false)?;
+    let cluster = LocalCluster::create(spec, directory, &[binary.into()])?;
     let (network, validators) = (&cluster.network, cluster.list_nodes());
     cluster.add_signer(&validators[0])?;
     validators[0].set_executable(Some(bench_binary.into()));
@@ -158,8 +163,9 @@ async fn run_measurements(binary: &Path, bench_binary: &Path, directory: &Path) 
 
 fn main() -> Result<()> {
     let arguments: Vec<PathBuf> = std::env::args_os().skip(1).map(Into::into).collect();
-    let [binary, bench_binary, directory] = &arguments[..] else {
-        anyhow::bail!("usage: failover_latency HANDOFF_BINARY BENCH_BINARY DIRECTORY");
+    let [binary, bench_binary, directory, validator_count] = &arguments[..] else {
+        anyhow::bail!("usage: failover_latency HANDOFF_BINARY BENCH_BINARY DIRECTORY VALIDATORS");
     };
-    build_runtime(4)?.block_on(run_measurements(binary, bench_binary, directory))
+    let validator_count = validator_count.to_string_lossy().parse().context("VALIDATORS")?;
+    build_runtime(4)?.block_on(run_measurements(binary, bench_binary, directory, validator_count))
 }
