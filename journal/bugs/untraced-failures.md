@@ -31,6 +31,14 @@ Models saw each of these once, or suspect it from the code. None has a script or
 - Seven overloaded validators on one core that other busy programs also used fell to about 3,000 entries/s, and most reads failed. That happened once with a release build and once with a development build.
   Beside one busy loop, two runs each before and after the admission of batches in parts kept 8,900 entries/s or more after their first 5 s.
 
+## From the runs of release 0.6.0
+
+- A joiner [backfilled only 4,600 entries/s](../measurements/promise-check-of-0.6.0.md) at a load average of 130 to 300. The restore's window probably shrank to its minimum.
+- With 40 ms blocks, one [reference run](../measurements/release-runs.md#the-reference-run-beside-050) had a term timeout and a gap of 806 ms.
+- At load averages of 90 to 550, five scenario tests failed once: `slow_leader_is_replaced`, `censoring_leader_is_replaced`, `promises_hold_under_overload`, `handoff_waits_for_absent_incoming_stake`, and the small `dying_stake`, which has changed since.
+- At a load average of 400, one running upgrade of 40 validators left 31,839 transfers unacknowledged.
+- With nodes that stay dead, the harness waited 33 and 77 s after the load, although every valid transfer was acknowledged.
+
 ## Ruled out by reading
 
 | Lead | Reason |
