@@ -7,6 +7,7 @@ a node that was restarted here, so this module stops such a node once it has ret
 import asyncio
 import contextlib
 import os
+import select
 import signal
 import subprocess
 from dataclasses import dataclass
@@ -57,12 +58,26 @@ class Node(Endpoint):
                     states.add(path.read_text().rpartition(") ")[2][0])
         return states - {"Z", "X"}
 
+    def has_exited(self) -> bool:
+        """Returns whether all threads have exited, and so released the lock of the data directory.
+
+        A listing of the threads cannot show that, because it can end early at a thread that exits.
+        """
+        try:
+            descriptor = os.pidfd_open(self.pid)
+        except ProcessLookupError:
+            return True
+        poller = select.poll()
+        poller.register(descriptor, select.POLLIN)
+        events = poller.poll(0)
+        os.close(descriptor)
+        return bool(events)
+
     async def wait_until_stopped(self, number: signal.Signals) -> None:
         """Waits for the effect of SIGSTOP or SIGKILL."""
-        allowed_states = {"T"} if number == signal.SIGSTOP else set()
 
         async def is_stopped() -> bool:
-            return self.read_thread_states() <= allowed_states
+            return self.read_thread_states() <= {"T"} if number == signal.SIGSTOP else self.has_exited()
 
         await wait_until(f"{self.name} to stop on {number.name}", is_stopped, STOP_TIMEOUT_S)
 
