@@ -219,6 +219,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [The check of timeouts missed an adversary that led without a commit](bugs/check-missed-a-leading-adversary.md)
 - [The promise checker failed after a pause of its virtual machine](bugs/checker-after-a-clock-jump.md)
 - [The promise checker fails when a killed node is reaped](bugs/checker-races-with-exit.md)
+- [The checker restarted a node whose directory was still locked](bugs/checker-restart-found-a-lock.md)
 - [The checker refused a documented rejection](bugs/checker-unproven-stake-rejection.md)
 - [A node that restarted without a quorum served no receipts](bugs/checkpoint-lost-at-restart.md)
 - [A claim erased the checkpoint that proved a lost log](bugs/claim-replaces-conflicting-checkpoint.md)

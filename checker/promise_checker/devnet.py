@@ -6,8 +6,8 @@ a node that was restarted here, so this module stops such a node once it has ret
 
 import asyncio
 import contextlib
+import fcntl
 import os
-import select
 import signal
 import subprocess
 from dataclasses import dataclass
@@ -58,26 +58,24 @@ class Node(Endpoint):
                     states.add(path.read_text().rpartition(") ")[2][0])
         return states - {"Z", "X"}
 
-    def has_exited(self) -> bool:
-        """Returns whether all threads have exited, and so released the lock of the data directory.
-
-        A listing of the threads cannot show that, because it can end early at a thread that exits.
-        """
+    def is_directory_locked(self) -> bool:
         try:
-            descriptor = os.pidfd_open(self.pid)
-        except ProcessLookupError:
+            with (self.data_directory / "lock").open("rb") as lock:
+                fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
             return True
-        poller = select.poll()
-        poller.register(descriptor, select.POLLIN)
-        events = poller.poll(0)
-        os.close(descriptor)
-        return bool(events)
+        except FileNotFoundError:
+            pass
+        return False
 
     async def wait_until_stopped(self, number: signal.Signals) -> None:
         """Waits for the effect of SIGSTOP or SIGKILL."""
 
         async def is_stopped() -> bool:
-            return self.read_thread_states() <= {"T"} if number == signal.SIGSTOP else self.has_exited()
+            if number == signal.SIGSTOP:
+                return self.read_thread_states() <= {"T"}
+            # A restart needs the lock, which can outlast the last listed thread.
+            return not self.read_thread_states() and not self.is_directory_locked()
 
         await wait_until(f"{self.name} to stop on {number.name}", is_stopped, STOP_TIMEOUT_S)
 
