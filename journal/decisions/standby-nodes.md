@@ -41,3 +41,12 @@ The time is from the fault until the other node has the signature of a vote. The
 | SIGKILL | 277, 345, 590, 603, 681, 914 |
 | SIGSTOP | 1,483, 1,514, 1,599, 1,604, 1,660, 1,675 |
 | All peer messages dropped | 1,724, 1,794, 1,828, 1,878, 1,898, 1,972 |
+
+The same benchmark ran once with 150 validators on 32 cores, with the release build of `30ae8e5f`. None of 282,495 transfers was unacknowledged, and no votes conflicted.
+
+| Fault of the active node | Six times, in ms |
+| --- | --- |
+| `signer promote` | 105, 203, 57, 203, 218, 175 |
+| SIGKILL | 174, 87, 271, 266, 252, 180 |
+| SIGSTOP | 1,507, 1,628, 1,563, 1,730, 1,773, 1,544 |
+| All peer messages dropped | 1,890, 1,943, 1,812, 1,834, 1,958, 1,780 |

@@ -73,4 +73,4 @@ Churn had left one region with 13 validators, and so with one pair of gateways. 
 | **The same on busy connections too,** with half of the free window | 449 | 462 |
 
 My first variant waited for an idle round trip, as the first warm-up had. But a connection that carries votes is never idle, and votes are too few to open its window. With the last variant, the share of windows
-under 100 packets fell from about 35% to about 15%. The rest are probably connections of observers, which get no warm-up. [The release's runs](release-runs.md) have the result with 70 validators.
+under 100 packets fell from about 35% to about 15%. The rest are probably connections of observers, which get no warm-up. The run with 70 validators was not repeated.

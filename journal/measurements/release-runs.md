@@ -77,3 +77,13 @@ But I did not run `8de622c` on these hosts, and 0.5.0 was no slower here than on
 **25 blocks a second save a fifth of the CPU time,** and on these hosts cost no latency. That still misses 0.22 cores here, and by proportion would meet it on the quieter hosts, where it should add 15 ms to a p99 that has 3 ms to spare.
 Its one timeout came with the leader and 31% of the stake paused, and is not traced. A fourth such run, with seed 40203 on the first cluster, had a p50 of 388 and a worst window of 826 at 41.3 cores. So the default stays at 25 ms.
 An interval that follows the validators' measured condition could get both results, and is not built.
+
+## One machine
+
+Commit `30ae8e5f` ran 150 processes on 32 cores at a raised priority, beside other work. No run had a violation, an unacknowledged transfer or a timeout.
+
+| Scenario, seed | Steady p50 | Worst window | Note |
+| --- | --- | --- | --- |
+| `rivermark`, 40501 | 91 | 212 | The longest gate was 931 |
+| `upgrade`, 40503, 40512 and 40513 | 94 in the first | 168, 482, 176 | From the upgrade base. The activating handoffs' p99s were 152, 154 and 160, against 159, 157 and 156. The second run shared two cores with `two_cores`, which passed |
+| `dying_stake`, 40, commit `94d8c384` | 100 | 262 | The four faults killed 18, 22, 18 and 18 validators, and handoffs 5, 11, 17 and 23 suspended 18, 22, 18 and 10. The last fault exceeded the limit of one freeze |
