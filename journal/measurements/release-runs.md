@@ -87,3 +87,14 @@ Commit `30ae8e5f` ran 150 processes on 32 cores at a raised priority, beside oth
 | `rivermark`, 40501 | 91 | 212 | The longest gate was 931 |
 | `upgrade`, 40503, 40512 and 40513 | 94 in the first | 168, 482, 176 | From the upgrade base. The activating handoffs' p99s were 152, 154 and 160, against 159, 157 and 156. The second run shared two cores with `two_cores`, which passed |
 | `dying_stake`, 40, commit `94d8c384` | 100 | 262 | The four faults killed 18, 22, 18 and 18 validators, and handoffs 5, 11, 17 and 23 suspended 18, 22, 18 and 10. The last fault exceeded the limit of one freeze |
+
+`faulty_dealers` alternated with 0.5.0 on the same Xeon machine, which has AVX-512 IFMA. The first pair was 45 minutes apart. The 755 is not traced.
+
+| Seed | Program | Steady p50 | Worst window | Gate | The nodes' CPU time, s |
+| --- | --- | --- | --- | --- | --- |
+| 40502 | New | 94 | 223 | 1,290 | 1,318 |
+| | 0.5.0 | 88 | 304 | 3,773 | 2,300 |
+| 40522 | New | 93 | 180 | 1,152 | 1,340 |
+| | 0.5.0 | 84 | 1,035 | 4,505 | 2,258 |
+| 40523 | New | 91 | 755 | 1,057 | 1,299 |
+| | 0.5.0 | 78 | 1,028 | 3,162 | 2,212 |
