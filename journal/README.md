@@ -27,6 +27,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Paying a CSV file exactly once](decisions/bulk-payments.md)
 - [Catch-up: one request, and the server chooses](decisions/catch-up.md)
 - [Cheaper blocks on one machine](decisions/cheaper-blocks-on-one-machine.md)
+- [Cheaper signatures and pairings for each block](decisions/cheaper-votes.md)
 - [CI runs as timed stages, and the planted bugs are switches](decisions/ci-stages.md)
 - [Client failover](decisions/client-failover.md)
 - [Client heartbeats](decisions/client-heartbeats.md)
@@ -80,6 +81,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [What a node can know about its disk, its keys and its clock](decisions/node-health.md)
 - [The old log in untrusted object stores](decisions/object-stores.md)
 - [One protocol on one machine](decisions/one-protocol.md)
+- [One model of the staking rules, one backoff, and the replica's parts](decisions/one-staking-model-and-one-backoff.md)
 - [An operator key acts inside a wrapper action, and an external signer gets a hash](decisions/operator-key.md)
 - [Recovery by the operators](decisions/operator-recovery.md)
 - [One multiproof for each page](decisions/page-multiproofs.md)
@@ -90,6 +92,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Pipelined consensus: the design, and what went wrong on the way](decisions/pipelined-consensus.md)
 - [How a plan selects and begins a generation](decisions/plans-and-generations.md)
 - [Scripted scenarios detect the planted bugs in CI](decisions/planted-bug-scenarios.md)
+- [Starting the DKG when the freeze is proposed](decisions/predicted-freeze.md)
 - [Presence proofs before a handover skips a candidate](decisions/presence-proofs.md)
 - [The campaign missed six liveness bugs](decisions/prolonged-faults.md)
 - [Pruning whole epochs](decisions/pruning-whole-epochs.md)
@@ -103,8 +106,10 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [The configuration states whether a node is a validator](decisions/roles.md)
 - [The routes of a block: localities, gateways, copies and sums](decisions/routes-of-a-block.md)
 - [Sealed exports](decisions/sealed-exports.md)
+- [The manual keeps procedures and design, and the crates keep the reference](decisions/short-manual.md)
 - [Bounds in the simulator](decisions/simulator-bounds.md)
 - [The simulator](decisions/simulator.md)
+- [Slow hosts and slow leaders under load](decisions/slow-hosts-under-load.md)
 - [Clients avoid a node that sends late](decisions/slow-origins.md)
 - [Limits on new and inactive stake](decisions/stake-limits.md)
 - [A standby node takes over through the signer's lease](decisions/standby-nodes.md)
@@ -113,6 +118,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Every node keeps the roots of the log's subtrees](decisions/subtree-roots.md)
 - [A freeze suspends the validators that stay unreachable](decisions/suspensions.md)
 - [The switch: drain or overlap](decisions/switch.md)
+- [The tail of a handoff on hosts that lose CPU time](decisions/tail-of-a-handoff.md)
 - [Changes to fault tests](decisions/test-changes.md)
 - [The trusted hash names a state](decisions/trusted-state-hash.md)
 - [The unmerged speed work](decisions/unmerged-speed-work.md)
@@ -122,6 +128,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Connections negotiate a range, and an unknown tag earns no penalty](decisions/version-negotiation.md)
 - [Validators audit each other's votes](decisions/vote-audits.md)
 - [Votes name their history, and a recovery with a loss begins a generation](decisions/vote-domain-and-generations.md)
+- [A vote's sync overwrites zeros](decisions/vote-sync.md)
 - [Binary batches, admitted as a whole](decisions/whole-batches.md)
 - [A validator resumes only with a witness or a confirmation](decisions/witnesses.md)
 
@@ -143,9 +150,11 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [Fault scenarios at 150 processes](measurements/fault-scenarios.md)
 - [Figures of releases 0.4.0 and 0.5.0](measurements/figures-of-0-5.md)
 - [The first fresh seeds under protocol version 6](measurements/first-campaign-of-version-6.md)
+- [What limits four validators with three cores each](measurements/four-validators.md)
 - [Short fuzzing runs before release 0.6.0](measurements/fuzzing-before-0-6.md)
 - [A handoff on shared cores](measurements/handoff-on-shared-cores.md)
 - [Ten reproductions that were inconclusive on 0.5.0](measurements/inconclusive-reproductions.md)
+- [Catching up with 200 million accounts](measurements/large-catch-up.md)
 - [Ten million accounts and a real epoch's log](measurements/large-data.md)
 - [Starts with 200 million accounts, and handoffs with 20 million](measurements/large-states.md)
 - [Light clients beside two running histories](measurements/light-clients-beside-two-histories.md)
@@ -154,6 +163,7 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [What a minority can do after the rewrite](measurements/minority-review.md)
 - [Model checks of consensus, recovery and the switch](measurements/model-check.md)
 - [Publishing to, reading from and restoring from an object store](measurements/object-stores.md)
+- [Five-year-old chains, restores and 200 million accounts on processes](measurements/old-chains-and-restores.md)
 - [Latency through a handoff on one machine](measurements/one-machine-latency.md)
 - [Operator drills](measurements/operator-drills.md)
 - [A new tester follows the operators' procedures](measurements/operator-procedures.md)
@@ -179,8 +189,10 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [A test of the standby procedure on real processes](measurements/standby-operator-test.md)
 - [A trial of snapshots, catch-up and stores](measurements/state-trial.md)
 - [Object stores, `handoff pay` and verified pages under faults](measurements/stores-payments-and-pages-under-faults.md)
+- [The test command on two cores](measurements/tests-on-two-cores.md)
 - [The pipelined protocol on 150 machines](measurements/wan-pipelined.md)
 - [Running on a wide-area network](measurements/wan.md)
+- [Where the main job's time goes](measurements/where-the-time-goes.md)
 - [Restarts with witnesses, and the cost of the write](measurements/witnesses.md)
 
 ## Bugs
@@ -246,7 +258,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A restored node spread a discarded later epoch](bugs/discarded-epoch-served.md)
 - [A displaced node never retired](bugs/displaced-node-never-retires.md)
 - [A displacement voided an accepted stake change](bugs/displacement-voided-change.md)
-- [The DKG waits for state roots](bugs/dkg-waits-for-state-roots.md)
+- [The DKG waited for state roots](bugs/dkg-waits-for-state-roots.md)
 - [A dropped stake unbonded one epoch late](bugs/dropped-stake-unbonded-late.md)
 - [`--dry-run` showed no fee for a transaction that paid it](bugs/dry-run-showed-wrong-fee.md)
 - [Partial messages on duplicate connections counted against no limit](bugs/duplicate-connection-buffers.md)
@@ -363,7 +375,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [An outdated history file replaced the history of a state](bugs/old-history-file-replaces-state-history.md)
 - [A node of 0.3.0 that had never voted was refused after the upgrade](bugs/old-observer-refused.md)
 - [The old `Ready` of a connected member completed a late handoff](bugs/old-ready-of-connected-member.md)
-- [A placement can contain round-trip reports from an earlier term](bugs/outdated-round-trip-reports.md)
+- [A placement contained round-trip reports from an earlier term](bugs/outdated-round-trip-reports.md)
 - [A pause during a sync kept the chain stopped](bugs/outdated-sync-delay.md)
 - [An overload collapsed the throughput](bugs/overload-collapse.md)
 - [A leave and a join removed the lock on an owner change](bugs/owner-lock-reset.md)

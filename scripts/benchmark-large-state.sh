@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Times a genesis load, a join from an empty disk, a restart and a catch-up, under uniform traffic, and prints
-# each node's peak memory. One validator runs throughout, and an observer takes the faults. The history is checked.
+# Times a genesis load, a join from an empty disk, restarts, a catch-up and a recovery report under uniform traffic,
+# and prints each node's peak memory. One validator runs throughout, and an observer takes the faults. The history is checked.
 # For each account it needs about 170 bytes of memory, and 85 bytes in TMPDIR and 50 in OBSERVER_TMPDIR.
 #
 # Usage: benchmark-large-state.sh ACCOUNTS [PROGRAM_DIRECTORY]
@@ -22,18 +22,18 @@ cat >scenario.toml <<END
 seed = $RANDOM
 validators = 1
 epoch_seconds = 10
-handoffs = 26
+handoffs = 19
 [load]
 rate = 12000
 accounts = $account_count
 sender_zipf = 0.0
 recipient_zipf = 0.0
 batch_size = 50
-# The observer misses these 5.6 million transfers, which is more than the validator's journal keeps.
+# The observer misses 4.8 million of these transfers, which is more than the validator's journal keeps.
 [[load.burst]]
-epoch = 14
+epoch = 8
 at = "epoch_start"
-duration_ms = 70000
+duration_ms = 95000
 rate = 80000
 END
 echo 127.0.0.1 >hosts.txt
@@ -79,15 +79,22 @@ time_start 0 "genesis load"
 driver_pid=$!
 wait_for_epoch 1
 time_start 1 "empty disk"
-wait_for_epoch 12
+# A node that is killed before that write downloads the state again.
+until grep -qs "wrote a snapshot" node1.log; do sleep 0.2; done
+wait_for_epoch 5
 kill_observer
 time_start 1 "restart"
-wait_for_epoch 15
+wait_for_epoch 9
+sleep 5
 kill_observer
-wait_for_epoch 23
+time_start 1 "restart at 80,000/s"
+kill_observer
+wait_for_epoch 18
 time_start 1 "catch-up"
-wait_for_epoch 27
+wait_for_epoch 20
 print_peak_memory 0 "validator"
-print_peak_memory 1 "observer"
+kill_observer
+TIMEFORMAT="recover report: %1R s"
+time "$programs/handoff" recover report --config "${configs[1]}" --output recovery.json >/dev/null
 wait "$driver_pid" || { tail -n 30 drive.log && exit 1; }
 tail -n 14 drive.log

@@ -1,10 +1,13 @@
 #!/usr/bin/env bash
 # Times the verified restore of a log between processes. Four validators commit the entries, and an observer
 # then starts with an empty disk three times. Each entry needs about 1,000 bytes in TMPDIR.
+# With further program directories, the observer runs each in turn. A restore is stopped after 15 s.
+# BUSY_LOOP_COUNT other processes compete for the cores during the restores.
 #
-# Usage: benchmark-restore.sh MILLIONS_OF_ENTRIES [PROGRAM_DIRECTORY]
+# Usage: benchmark-restore.sh MILLIONS_OF_ENTRIES [PROGRAM_DIRECTORY...]
 set -euo pipefail
 million_count=$1 programs=$(realpath "${2:-$(dirname "$0")/../target/release}")
+mapfile -t observer_programs < <(realpath "$programs" "${@:3}")
 first_port=${FIRST_PORT:-7400}
 directory=$(mktemp -d)
 remove_network() {
@@ -32,7 +35,7 @@ mapfile -t configs < <("$programs/handoff-bench" install network --host 127.0.0.
 sed -i "s|^data_directory = .*|data_directory = \"$directory/observer\"|" "${configs[4]}"
 
 start_node() {
-  "$programs/handoff" node --config "${configs[$1]}" 2>>"node$1.log" &
+  "${2:-$programs}/handoff" node --config "${configs[$1]}" 2>>"node$1.log" &
 }
 
 # Prints the result of the jq filter $2 for the status of node $1.
@@ -52,13 +55,16 @@ kill "$driver_pid"
 sleep 5
 entry_count=$(read_status 0 .log_size)
 
-for _ in 1 2 3; do
+for ((index = 0; index < ${BUSY_LOOP_COUNT:-0}; index++)); do (while :; do :; done) & done
+
+for observer_program in "${observer_programs[@]}" "${observer_programs[@]}" "${observer_programs[@]}"; do
   start_time=$EPOCHREALTIME
-  start_node 4
+  start_node 4 "$observer_program"
   wait_for_status 4 ".log_size >= $entry_count"
   installed_time=$EPOCHREALTIME
-  wait_for_status 4 ".log_size >= $entry_count and .missing_entry_count == 0"
-  awk -v count="$entry_count" -v start="$start_time" -v installed="$installed_time" -v end="$EPOCHREALTIME" 'BEGIN {
+  deadline=$((SECONDS + 15))
+  until missing_count=$(read_status 4 .missing_entry_count) && ((missing_count == 0 || SECONDS > deadline)); do sleep 0.02; done
+  awk -v count="$((entry_count - missing_count))" -v start="$start_time" -v installed="$installed_time" -v end="$EPOCHREALTIME" 'BEGIN {
     printf "the state after %.2f s, and %d entries in a further %.2f s: %d entries/s\n", installed - start, count, end - installed, count / (end - installed) }'
   kill -KILL $!
   wait $! 2>/dev/null || true

@@ -56,32 +56,46 @@ def find_quantile(samples: list[tuple[float, float]], fraction: float) -> float:
 
 
 def exchange_votes(round_trips_ms: list[list[float]], fractions: list[float], sent_ms: list[float]) -> list[float]:
-    """Return when each region's validators have the certificate of the votes cast at `sent_ms`."""
+    """Return when each region's validators have the certificate of the votes cast at `sent_ms`.
+
+    `fractions` are each region's running stake, as fractions of all stake.
+    """
     indices = range(len(fractions))
     certified_ms = []
     for receiver in indices:
         arrivals = [
             (sent_ms[i] + (round_trips_ms[i][i] + round_trips_ms[i][receiver]) / 2, fractions[i]) for i in indices
         ]
-        certified_ms.append(find_quantile(arrivals, QUORUM) + round_trips_ms[receiver][receiver] / 2)
+        certified_ms.append(find_quantile(arrivals, QUORUM / sum(fractions)) + round_trips_ms[receiver][receiver] / 2)
     return certified_ms
+
+
+def read_round_trips(matrix_path: Path) -> tuple[list[str], list[list[float]]]:
+    """Return the regions' names, and their round trips in milliseconds."""
+    header, *rows = csv.reader(matrix_path.read_text(encoding="utf-8-sig").splitlines())
+    return header[1:], [[float(cell) for cell in row[1:]] for row in rows]
+
+
+def read_scenario(scenario_path: Path) -> dict[str, Any]:
+    return tomllib.loads(scenario_path.read_text(encoding="utf-8-sig"))
+
+
+def list_stakes(scenario: dict[str, Any]) -> list[float]:
+    """Return the validators' relative stakes at genesis."""
+    distribution = scenario.get("stake", {})
+    exponent = distribution.get("exponent", 0)
+    return distribution.get("values") or [rank**-exponent for rank in range(1, scenario["validators"] + 1)]
 
 
 def compute_regions(matrix_path: Path, scenario_path: Path) -> list[Region]:
     """Return the floor under a leader in each region, for the scenario's genesis stakes."""
-    header, *rows = csv.reader(matrix_path.read_text(encoding="utf-8-sig").splitlines())
-    scenario = tomllib.loads(scenario_path.read_text(encoding="utf-8-sig"))
-    distribution = scenario.get("stake", {})
-    exponent = distribution.get("exponent", 0)
-    ranks = range(1, scenario["validators"] + 1)
-    stakes = distribution.get("values") or [rank**-exponent for rank in ranks]
-    region_count = len(rows)
+    (names, round_trips_ms), scenario = read_round_trips(matrix_path), read_scenario(scenario_path)
+    stakes, region_count = list_stakes(scenario), len(names)
     fractions = [sum(stakes[index::region_count]) / sum(stakes) for index in range(region_count)]
-    round_trips_ms = [[float(cell) for cell in row[1:]] for row in rows]
     interval_ms = scenario.get("parameters", {}).get("block_interval_ms", DEFAULT_BLOCK_INTERVAL_MS)
     waits_ms = [interval_ms * (step + 0.5) / INTERVAL_STEP_COUNT for step in range(INTERVAL_STEP_COUNT)]
     regions = []
-    for leader, name in enumerate(header[1:]):
+    for leader, name in enumerate(names):
         proposed_ms = [round_trip_ms / 2 for round_trip_ms in round_trips_ms[leader]]
         prepared_ms = exchange_votes(round_trips_ms, fractions, proposed_ms)
         committed_ms = exchange_votes(round_trips_ms, fractions, prepared_ms)

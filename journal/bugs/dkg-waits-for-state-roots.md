@@ -1,22 +1,33 @@
-# The DKG waits for state roots
+# The DKG waited for state roots
 
-**Symptom.** With 10 million accounts and a load average above 200, a handoff's gate took up to 51 s ([measurement](../measurements/large-states.md#an-open-problem-gates-without-idle-cpu-time)).
+**Symptom.** With 10 million accounts and a load average above 200, a handoff's gate took up to 51 s ([measurement](../measurements/large-states.md#gates-without-idle-cpu-time)).
 
-**Cause.** The keys actor computes each checkpoint's state root inside its poll, on a low-priority thread. A freeze or a DKG message that arrives meanwhile waits in its mailbox.
-A root's work grows with the time since the previous root, so on a busy machine the roots get longer.
+**Cause.** The keys actor computed each checkpoint's state root inside its poll, on a low-priority thread. A freeze or a DKG message that arrived meanwhile waited in its mailbox.
+A root's work grows with the time since the previous root, so on a busy machine the roots got longer.
 
-**State.** The bug is open. Commit `d90cd1fa` moves the roots to an actor of their own at the normal priority, which cut the longest gate to 11.4 s.
-It has its documents and two scenarios, and the next commit reverts it, for these reasons:
+**First attempt.** Commit `d90cd1fa` moved the roots to an actor of their own at the normal priority, which cut the longest gate to 11.4 s. It was reverted because two scenarios failed.
+One exposed [another bug](outdated-round-trip-reports.md). In the other, roots of up to 4 s and epochs of about 2 s left a node without a new signed checkpoint for 30 s: a node erases its shares
+when their epoch ends, and on one thread a slow root had also delayed the next handoff.
 
-| Test with that commit | Result |
+**Fix.** The same actor, and one rule: a validator endorses only once it has computed one root of the ending epoch, or has seen a signed checkpoint of it. The schedule never skips an epoch's initial state,
+so the validators that complete a switch have signed the same checkpoint. The dealings, the candidate and the transcript's commit wait for no root. An endorsement waits only while the previous gate has not ended.
+
+| Other option | Why not |
 | --- | --- |
-| `handoffs_complete_while_no_validator_finishes_a_state_root`, which is new | It passes, so the DKG no longer waits |
-| `checkpoints_are_signed_while_each_validator_skips_states`, which is new | **It fails.** With roots of up to 4 s and epochs of about 2 s, the chain reached epoch 16, and a node had no new signed checkpoint for 30 s |
-| `a_validator_that_responds_to_pings_and_withholds_its_votes_becomes_inactive` | **It fails**, because the new order of events exposes [another bug](outdated-round-trip-reports.md) |
-| `a_byzantine_candidate_causes_no_timeout_under_an_honest_leader` | It passes. Its predecessor's failure was not traced |
-| The other scenarios | 37 passed before the run was stopped, of 371. The crate tests, the planted bugs and a seed campaign did not run |
+| Sign an ended epoch's checkpoint | The node would keep the old shares for an unbounded time, and clients would get checkpoints out of the order of their keys |
+| Endorse only after a *signed* checkpoint | A handoff would then depend on collectors and on other nodes' roots. With a long checkpoint interval, a restarted quorum might have no state to sign |
 
-The first failure's cause follows from reading the code. `Checkpoints::is_new` drops a checkpoint whose epoch has ended. On one thread, a slow root also delays the next handoff. With a separate
-actor nothing does, so epochs that are shorter than a root pass without a signature, and receipts and snapshots wait. A fix must either sign an ended epoch's checkpoint, or make the next switch wait for one.
+**Measurement.** Four validators with 10 million accounts and 12,000 transfers/s ran on four cores of a machine with a load average above 100. The two programs ran once, at the same time on different cores.
+The nodes had niceness 9.
 
-**Test.** `a_slow_state_root_does_not_delay_a_dealing` is an expected failure. Its application charges 50 s of simulated time to the actor that computes a root, and it compares the start of the DKG with and without a checkpoint.
+| | First gate | Later gates, beside 16 busy loops of niceness 0 on the same cores |
+| --- | --- | --- |
+| Before | 76.6 s, which ended the run | Not reached |
+| After | 3.8 s | 21.2, 10.0, 12.1, 12.1, 24.0, 14.9, 12.3, 9.9 s |
+
+**What remains.** The gates no longer grow, but they are long. The keys thread is still 10 steps nicer than its node, and in that run it waited 1 to 3.5 s for a core after steps of 3 ms.
+The normal priority should shorten that on a dedicated host, and may raise the p99 after a freeze. It was not adopted, because no run on separate hosts has measured that cost. A comparison on two cores of the busy machine was
+inconclusive: one program finished a single handoff, and the other had gates of 5.5 to 15.7 s. From 100 validators with `shared_cores`, both the DKG and the roots still run only on idle cores.
+
+**Tests.** `a_slow_state_root_does_not_delay_a_dealing` charges 50 s of simulated time to the actor that computes a root. The scenarios in `slow_state_roots.rs` commit a transcript while no root finishes,
+and require a signed checkpoint in each of seven epochs that are shorter than a root.

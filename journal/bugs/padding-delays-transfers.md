@@ -24,5 +24,14 @@ Two options were rejected on paper: ending a block's allowance at its prepare ce
 asserts the bound. In a run without the padding, the leader was replaced and the p99 stayed under 2
 s.
 
-**Fix.** The allowance is now one full block, the table's row of 2 MiB, and the test passes. The leader that adapts remains, and `docs/protocol/architecture.md` states its 2.2 s. Removing it needs payloads that are
-disseminated before they are ordered.
+**First fix.** The allowance became one full block, the table's row of 2 MiB. The leader that adapts remained, as the expected failure `a_leader_that_pads_a_block_every_750_ms_leaves_the_p99_under_2_s`.
+
+**Second fix.** The deadline added two allowances, although a commit seldom needs both: one for the payloads, and one for a quorum that is twice as distant as usual. It now has the larger of the two. On a local
+network the second is zero, so nothing changes there. The test passes unchanged. Its p99 for other intervals, in ms:
+
+| Interval | 300 | 400 | 500 | 600 | 700 | 750 | 800 | 900 | 1,000 | 1,100 | 1,200 | 1,300 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| p99 | 1,430 | 1,462 | 1,542 | 1,753 | 1,351 | 1,437 | 1,500 | 1,652 | 1,711 | 1,713 | 1,704 | 1,706 |
+
+That is a sweep of one strategy, and no bound. A leader can delay a transfer for two commit deadlines and a view change, with or without padding. A budget that late commits use up was rejected on paper: on a local
+network, it would take the allowance from an honest leader whose full blocks are all late.

@@ -52,3 +52,47 @@ The engine tells the relay which messages are periodic: consensus pings, progres
 **The test changed.** Its filter was one queue in arrival order, which no priority could affect. It now has one queue for each class of the relay, and they share the same 500 messages a second by the relay's own weights.
 With eight rates from 300 to 700, seven passed, and at 550 three transfers did not commit. Terms still time out now and then, and the repeated timeouts take half of the relay for several seconds.
 The filter still omits the probes of the routes, which come first on a real relay. No real nodes were run with this change.
+
+## A relay of 150 messages a second
+
+**Cause.** One block needs about 70 messages across the relay, so 150 a second allow almost two blocks. Yet the chain committed 5 blocks in 50 s. A count by kind showed up to 530 timeouts, and then 160 votes, in one second.
+Every repetition waits for a stage timeout or a commit timeout, and those follow the *median* queueing delay. Half of the pings stayed on their own side, so the median showed an idle network, and the timers stayed at 100 and 250 ms.
+It is the mistake of [the slow disk](slow-disk-in-the-quorum.md): a quorum waits for its slowest third, and not for the median.
+
+Each row ran the test's filter for 50 s, with 20 transfers. The first six have seeds 4 to 11, and the last three seeds 1 to 6.
+
+| Attempt | Seeds in which all transfers commit, at 150 and at 110 a second | Blocks at 150 | Timeouts at 150 |
+| --- | --- | --- | --- |
+| Unchanged | 0 and 0 of 8 | 5 | 12.3 |
+| The backoff also stretches repeated timeouts, resent votes and the leader's overdue block | 6 and 0 | 34 | 8.5 |
+| Also, a repeated timeout doubles its own interval | 3 and 0 | 34 | 9.6 |
+| The second row, with twice the wait for an overdue block | 7 and 3 | 35 | 8.5 |
+| Both | 5 and 3 | 36 | 8.4 |
+| Both, with twice the wait for a resent vote | 7 and 4 | 37 | 8.6 |
+| Instead, the load allowance covers the delay of a third of the stake, as far as the fourth slowest of 15 pings confirms it | 3 and 2 of 6 | 42 | 3.3 |
+| The same with half of that allowance | 1 and 0 | 37 | 4.5 |
+| **The same with the third slowest ping** | 6 and 4 | 45 | 2.8 |
+
+My first guess was the backoff. But it needs seven timeouts in a row to reach a factor of 8, and each commit lowers it again. With the last row, seeds 7 to 14 passed too, and stretching the timers by the backoff as well changed nothing.
+
+**Fix.** The allowance counts only the part of that delay beyond the processing margin of 250 ms, so it is unchanged in a healthy network. Less than a third of the stake cannot move it, and it returns within the 1.5 s of the last pings.
+
+**Cost.** While a third of the stake is connected and silent, a commit timeout is up to about 10 s. No block can commit in that state anyway. The first 1.5 s of a shortage still have the storm, and cost about two view changes.
+
+### On processes
+
+Ten validators formed groups of five and four, and one relay, whose thread a preloaded library limited to a fixed rate. After 20 s, they got 20 transfers in 20 s. The load average was 50 to 180, and the new program was a development build. Each cell has two runs.
+
+| The relay's packets a second | Of which for messages | Acknowledged before; after | Timeouts before; after |
+| --- | --- | --- | --- |
+| 320 | 160 | 15, 12; **20, 16** | 9, 7; **0, 1** |
+| 240 | 80 | 4, 0; **12, 12** | 4, 4; 4, 3 |
+| 160 | None | 0, 0; 0, 0 | 3, 2; 6, 7 |
+
+So the fix helps on processes, but some transfers were still not acknowledged, and most runs lost routes now and then. Those were not traced.
+
+The last row was a mistake of mine: I had counted four probe packets a second for each pair, but both ends probe, so there are eight. For the same reason, 20 validators with 510 packets a second acknowledged 6 transfers before and none after, and
+one such start did not become ready in 90 s, at a load average near 190. **A relay must still be faster than the probes,** which the simulator's filter omits. Routes through one relay never probe less often, unlike longer ones. Slowing them when their acknowledgements
+are late would lower that limit, but a relay could then delay the detection of its own failure. That was not built.
+
+`transfers_commit_through_a_relay_of_80_messages_a_second` is the expected failure, in which 9 of 20 transfers do not commit. With its seed, 5 did not commit at 100 messages a second, and all did from 110 to 160.

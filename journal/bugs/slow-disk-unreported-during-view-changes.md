@@ -13,6 +13,4 @@ instead of 0.6 s. After a slow sync, fast ones now count until they have replace
 **Tests.** `a_validator_reports_a_slow_disk_although_none_of_its_votes_completes` and
 `a_validator_whose_votes_are_overtaken_stops_reporting_a_disk_that_has_recovered` in `crates/simulator/tests/scenarios/leaders.rs`.
 
-**Limits.** Submissions still get `stale` during that stop. A transfer then takes up to 10 s, so every read that needs a barrier gets `stale` after 3 s.
-A longer wait would break the guarantee that a node without a barrier answers within 5 s.
-`submissions_are_accepted_while_the_timeouts_adapt_to_a_slow_disk` and `reads_are_answered_if_the_quorum_needs_a_validator_with_a_slow_disk`, in the same file, are expected failures.
+The `stale` responses that remained during that stop and for reads [were fixed later](slow-disk-in-the-quorum.md#submissions-are-admitted).

@@ -33,7 +33,7 @@ Models saw each of these once, or suspect it from the code. None has a script or
 
 ## From the runs of release 0.6.0
 
-- A joiner [backfilled only 4,600 entries/s](../measurements/promise-check-of-0.6.0.md) at a load average of 130 to 300. The restore's window probably shrank to its minimum.
+- With a million segments, [look-ups over HTTP take 6 ms](../measurements/old-chains-and-restores.md#old-chains). With 200 million accounts, a report took 17 s, and one restart 93 s and 16.4 GiB.
 - With 40 ms blocks, one [reference run](../measurements/release-runs.md#the-reference-run-beside-050) had a term timeout and a gap of 806 ms.
 - At load averages of 90 to 550, five scenario tests failed once: `slow_leader_is_replaced`, `censoring_leader_is_replaced`, `promises_hold_under_overload`, `handoff_waits_for_absent_incoming_stake`, and the small `dying_stake`, which has changed since.
 - At a load average of 400, one running upgrade of 40 validators left 31,839 transfers unacknowledged.

@@ -44,3 +44,21 @@ low-priority threads. Set it in the environment where memory is scarcer than CPU
 
 These runs had a small state. With a large one, glibc has a cost that they do not show: the state is loaded
 in one thread's arena and copied on write into the replica's, so the pages that it frees are not reused.
+
+## One heap for large buffers
+
+Under overload, a node with a peak heap of 164 MB had 276 MiB resident. About twelve arenas each kept their own peak, which was mostly buffers of a block's size. These runs of
+`scenarios/http/overload.toml` are from [an otherwise idle machine](../measurements/four-validators.md#method), at 250,000 to 295,000 transfers/s.
+
+| Allocator | Largest node, MiB | The node's CPU time over the harness's |
+| --- | --- | --- |
+| glibc | 325, 340 | 1.10, 1.05 |
+| glibc with three arenas | 264 | 1.00 |
+| **One heap for buffers of 128 KiB to 4 MiB, in front of glibc** | 271, 266, 272, 278 | 1.05, 1.03, 1.05, 1.09 |
+| The same from 48 KiB | 265, 273 | 1.06, 1.09 |
+
+The shared heap saves about as much as three arenas, and has no lock that a thread of low priority could hold: a buffer is a run of bits in one atomic word. It never returns memory, and holds at most
+128 MiB. When it is full, glibc serves the request. Only the `handoff` program installs it, since a library must not choose its user's allocator.
+
+**The target of 250 MiB is still missed.** The largest parts of the heap's peak were decoded and compressed blocks with 24 MB, the replay window's unspilled ids and its index with 28, the stream and its waiters with 21,
+a standby's copies of proposed items with 10, and the erasure library's table with 8. The program takes 19.

@@ -24,3 +24,4 @@ The first version still had 730 ms in most 100 ms bins. It reported the age of t
 The next run had a worst window of 516 ms, and slow transfers in only four bins.
 
 If the leader is among the slow nodes, it takes about a second to resign. The run that had this reached 899 ms, with the first version. The TypeScript SDK follows only one node's heartbeats, so it cannot compare.
+[Later work](slow-hosts-under-load.md#clients) covers nodes that execute late, in both SDKs.

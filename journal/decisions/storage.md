@@ -66,7 +66,8 @@ Once leaders announced commits between rounds, the 15 ms delay became harmful an
 **Chosen:** buffered appends, with staggered writeback. **Headroom left:** `O_DIRECT` over zeroed blocks is 3 to 5 ms
 faster per round. The experiment zeroes its file beforehand. A node would have to write those zeros while it runs, which adds
 a third stream of 3 MB per round to the device, or recycle segments, of which it has none until its first snapshot. That
-variant was not built into the node. On ext4 with a journal, overwriting should gain more than it does here.
+variant was not built into the node. On ext4 with a journal, overwriting should gain more than it does here. It does:
+see [vote-sync.md](vote-sync.md).
 
 ## Torn write or corruption
 

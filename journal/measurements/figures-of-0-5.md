@@ -20,7 +20,7 @@ The p99 varies more between runs than between the commits. The cores waited for 
 
 ## Separate machines
 
-[The reference run](../../docs/operators/distributed-benchmarks.md#the-reference-run) has 150 validators in five emulated regions, at 4,000 transfers/s with churn, and one
+[The reference run](../../benchmarks/README.md#the-reference-run) has 150 validators in five emulated regions, at 4,000 transfers/s with churn, and one
 transfer in each request. Each fault lasts for 6 s from a freeze. The releases ran alternately, with three seeds that were not used for
 tuning. Times are in ms, and bold figures miss their target. [The journal](../decisions/failure-path.md) has the seeds, the commits and the traces.
 

@@ -46,7 +46,7 @@ Huge pages need an environment variable, and add little. The pad stops a heap fr
 **The restore** of 8 million entries between processes (`scripts/benchmark-restore.sh`, load average 200) made 1.57, 1.70 and 1.61 million entries/s with the old rate limit. With the new one it made 1.40, 1.41 and 1.59, and later 1.72, 1.90 and 1.95.
 So the limit was not the bound. In 3.3 s the sync thread ran for 1.7 s and waited for a core for 1.6 to 1.9 s. An idle machine may therefore reach the target, which is unmeasured.
 
-## An open problem: gates without idle CPU time
+## Gates without idle CPU time
 
 State roots and the DKG share one low-priority thread, and a root grows with the time since the last one. With 10 and 20 million accounts at the ordinary priority and load averages of 180 to 370, single gates took 13 to 53 s,
 and two runs failed when one exceeded 60 s. An idle machine kept its epochs of 10 s at 80,000 transfers/s.
@@ -58,8 +58,8 @@ An experiment moved the roots to an actor of their own at the normal priority. O
 | With the DKG | 0.3, 16.0, 11.9, 50.7, 0.04, 1.2, 7.3 |
 | In their own actor | 13 gates, with a median of 2.4 and at most 11.4 |
 
-It is not merged. A further actor changes the order of events for every seed, and two of the first 186 simulator tests then failed: a vote audit took more than its two minutes, and an expected failure did not occur.
-[The bug's entry](../bugs/dkg-waits-for-state-roots.md) has what was traced since.
+It was not merged at first. A further actor changes the order of events for every seed, and two of the first 186 simulator tests then failed: a vote audit took more than its two minutes, and an expected failure did not occur.
+[The bug's entry](../bugs/dkg-waits-for-state-roots.md) has the fix.
 
 ## 20 million accounts
 

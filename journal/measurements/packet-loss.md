@@ -2,7 +2,7 @@
 
 **Problem.** Every earlier run had an MTU of 60,000, at which a block is one packet. The target is a p99 of at most 1.1 and 1.3 times that without loss, at 0.1% and 1% of loss.
 
-**Method.** [`packet_loss.py`](../../docs/operators/distributed-benchmarks.md#packet-loss-on-one-machine) ran 25 validators and two spares in five regions, at 4,000 transfers/s with two handoffs and one join and leave in each.
+**Method.** [`packet_loss.py`](../../benchmarks/README.md#packet-loss-on-one-machine) ran 25 validators and two spares in five regions, at 4,000 transfers/s with two handoffs and one join and leave in each.
 The kernel has no `netem`, so a forwarder in user space connects TUN devices. The data was in memory. The machine had a load average of about 100 from compilers, and the run a higher scheduling weight.
 The forwarder still delivered 0.4 to 1% of the packets more than 20 ms late, so **the p99s are noisy**. The new program is a development build, and the old one a release build.
 
@@ -74,3 +74,38 @@ Churn had left one region with 13 validators, and so with one pair of gateways. 
 
 My first variant waited for an idle round trip, as the first warm-up had. But a connection that carries votes is never idle, and votes are too few to open its window. With the last variant, the share of windows
 under 100 packets fell from about 35% to about 15%. The rest are probably connections of observers, which get no warm-up. The run with 70 validators was not repeated.
+
+## After the warm-up's fix: no collapse, and what remains
+
+**The run with 70 validators could not be repeated usefully.** They now need about 23 cores, beside the forwarder and the drivers, and so saturated two machines with 32 virtual cores. Without loss, the steady p50 was 579 and 595, against 355 above.
+With 1%, the worst windows were 870 and 790, against 1,060 and 1,025 without loss. So the windows of over a second did not return, but CPU time hides the cost of loss there.
+
+**One connection** shows that cost. A script sent messages through the forwarder with 1% of loss for 40 s. Each cell is the delay beyond the link's own in ms, from 1,500 to 3,900 messages.
+The short timeouts are `TCP_RTO_MIN_US` and `TCP_DELACK_MAX_US` at 5 ms, which need Linux 6.15.
+
+| Round trip | Messages | Mean; p99.5 | The same with short timeouts |
+| --- | --- | --- | --- |
+| 2 ms | 300 bytes every 500 ms | 2.4; 207 | 0.4; 16 |
+| 2 ms | 16.5 KB every 75 ms | 2.2; 77 | 1.3; 16 |
+| 180 ms | 300 bytes every 500 ms | 5.8; 404 | 1.4; 193 |
+| 180 ms | 16.5 KB every 75 ms | 48; 256 | 53; 363 |
+| 180 ms | 16.5 KB every 25 ms | 81; 316 | 92; 287 |
+
+There are two causes. Within a region, the loss of a message's last packet waits for the next message or for 200 ms, which the short timeouts remove. Between regions, each loss also delays the following blocks of that round trip.
+That is more than half of a gateway's blocks, so by calculation all three gateways are late for about a fifth of them. No timeout helps there.
+
+**The remedy that was built** adds *detours*: the leader also sends each block to two members of every other group, in rotation, which pass it to their gateways. Such a connection carries one block in a round trip, so no earlier loss delays it.
+It needs no new message, and costs the leader two thirds more copies. Existing shards would cost every node six messages for each block instead.
+
+These runs had 43 validators in US east, Europe and Asia, so three gateways in each, with seed 60403 and no churn. Each is one run of a development build, at a load average of up to 300 from other work.
+
+| | Steady p50 | Steady p99 | Worst window | CPU seconds |
+| --- | --- | --- | --- | --- |
+| No loss. This run was disturbed, and is no baseline | 338 | 443 | 614 | 404 |
+| 1% | 279 | 418 | 465 | 391 |
+| 1%, with detours and short timeouts | 265 | **355** | 442 | 423 |
+
+With 70 validators on the saturated machine, each variant was worse than none: a steady p99 of 776 with detours, 769 with short timeouts and 902 with both, against 703. Six further runs were void, because the host withheld a third of the CPU time.
+
+**It is not merged, and the target of 1.3 times is not confirmed.** One run shows a gain of 15%, no run separates the two changes on an idle machine, and both cost CPU time. They should apply only while a node's sockets report retransmissions, which is not built.
+Short timeouts also need care with a peer whose older kernel delays acknowledgements for 40 ms. The commit "Try rotating detours and short retransmission timeouts under packet loss" has the code, with `DETOURS=2` and `RTO_US=5000`.

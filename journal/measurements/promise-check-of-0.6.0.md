@@ -110,3 +110,95 @@ its own timeout, so that is an assumption about timing. A candidate that the lea
 
 - Only the oldest item of a queue is assessed. A dropped transfer behind another item is resent once it is the oldest, not when the term begins. That causes no complaint.
 - A standby that takes over the Byzantine leader's *own* term has dropped the copies too, and the clock continues. It can get the complaints, which costs the view change that the leader could have caused anyway.
+
+## After the predicted freeze and the padded journal
+
+This check covers `b3072264..f15a0109`. Its tester is another model, which wrote none of the product. It read the code of each change, and then combined the change with an ordinary fault on
+processes. The promises and their rules are those of the first table. Other jobs kept the load average between 30 and 540, so no run measures latency, and all data was on tmpfs.
+
+**No run lost data or gave a wrong answer.** The replay at a start had become [slower on a busy host](#a-slower-replay).
+
+### The added faults
+
+A script outside the repository added these faults to the checker, whose rules then judged every response. A preloaded library delayed `fsync` and `fdatasync`, or offset the system clock.
+
+| Promise | Fault | Observed |
+| --- | --- | --- |
+| A [predicted freeze](../decisions/predicted-freeze.md) changes no result | SIGKILL or SIGSTOP of the leader, or SIGKILL of all nodes, after the first node has logged its prediction and before any has logged the commit. Stake changes are in flight, also unfunded ones of up to 2^64 − 1 | P1 to P5 held. The nodes of the runs below logged 25 wrong predictions |
+| A read is current [without a commit](../bugs/slow-disk-in-the-quorum.md) | Syncs take 0.6 to 1.4 s on at least half of the nodes, while one is paused or killed | No read was outdated. In the last 25 s of three such faults, 1,214 of 1,265 reads succeeded, with medians of 0.02 to 0.29 s against 1.9 to 3.6 s for submissions |
+| The [padding](../decisions/vote-sync.md) hides no loss | After SIGKILL, cut the padding, or cut or zero the last 30 to 5,000 synced bytes | The first starts, and the others refuse with `is corrupt` |
+| | Copy an earlier version onto a running node's segment, also of equal length. Then restore a sparse archive | The node stops with `it was overwritten`, and recovers from the archive |
+| | Fill a real file system | The node exits with the cause, and recovers once there is space |
+| [Recovery](../../docs/operators/recovery.md) is lossless | Kill all nodes, empty two of five disks, and kill each `recover report` and `recover apply` within 0.2 s before repeating it | Each plan was lossless, and each acknowledged position held |
+| An [export](../../docs/operators/export.md) has the disk's balances | Run `upgrade check` beside the node. Kill the node, then kill the first `export` | Eight balances equaled those of other nodes at the export's `log_size` |
+| A restore and a replay survive a crash | SIGKILL while entries are missing, and eight times in a row during a start | Each node served the whole history afterwards |
+| One [object store](../../docs/operators/object-stores.md) suffices | A node prunes into two MinIO servers, and one is killed | 40 of 40 reads of pruned entries succeeded |
+| A [wrong clock](../../docs/operators/clocks.md) stops nothing | A minority's clocks are off by 20 s or an hour, also across a restart | Each reported `clock_fault`, and handoffs continued |
+| The [SDKs](../../docs/integrators/sdks.md) return the log's result | Both submit single transfers and batches with a duplicate during the faults, and TypeScript verifies receipts | All 25,501 Rust and 2,302 TypeScript results equaled the final log. None was refused or unknown |
+
+### The runs
+
+Seeds 9301 to 9305 used a release build of `ea9336a0` with the HTTP change of `a2a36cde`, and the others one of `f15a0109`. All were limited to eight cores, and **all passed**.
+
+| Seed | Faults | Validators | Requests | Fault count | Handoffs | Log entries |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9301 | Mixed, with a fee, pruning and churn | 7 | 22,029 | 12 | 35 | 42,295 |
+| 9302 | Predictions, clocks, kills, empty disks and isolation, with the SDKs | 5 | 15,761 | 12 | 26 | 34,629 |
+| 9303 | The journal, full disks, recovery and export | 5 | 13,274 | 24 | 30 | 11,420 |
+| 9304 | Slow syncs | 4 | 31,768 | 3 | 15 | 5,101 |
+| 9305 | Restores, replays and stores, at 1,500 transfers/s | 5 | 8,288 | 4 | 15 | 103,025 |
+| 9306 | Predictions, with churn | 7 | 15,794 | 10 | 27 | 7,137 |
+| 9307 | As 9301, with clocks | 7 | 23,088 | 13 | 35 | 94,567 |
+| 9308 | A rolling upgrade from `0a364a3b` | 7 | 10,361 | 10 | 16 | 8,511 |
+| 9309 | Slow syncs, a prediction, a pause and a recovery, with the SDKs | 5 | 7,624 | 4 | 8 | 12,533 |
+
+`handoff-bench` ran `scenarios/small/partitions.toml` with seed 9310, and P1 to P5 held over 5,559 entries.
+
+Eleven earlier runs used `e9545f13` and `a395aa47`. Five passed, and two ended with an error in the added script. In one of the other four, the program of `0a364a3b` started three times on a padded
+journal, as [going back](../../docs/operators/upgrades.md#going-back) promises.
+
+| Report of those four | Cause |
+| --- | --- |
+| A node started after 20,000 bytes were cut | The node had restarted 2 s before, and had probably synced none of them. The fault now cuts below the length in `journal/bounds`, and every node has refused since |
+| No pause preceded the commit | The script reacted too late on the busy host. The responses had no violation |
+| `invalid_request` for valid transactions | The workload sent operators' actions to the old program, which lacks them |
+| `too_large` for a past balance | The SDKs gave one account over 20,000 later entries. That limit is documented, but **the checker does not know it** |
+
+Fourteen reproductions of earlier bugs of the journal, slow disks and recovery were tried. They predate the required `transaction_fee`, which a wrapper added. Ten passed, one of them at a second attempt after its set-up had
+timed out. `journal_tail_accepted` reports a bug falsely: it measures the synced bytes by the file's length, and so zeroes none. The set-ups of `damaged_group_hides_segment` and `stale_sync_delay`
+fail, also with a build from before these changes. `relay_budget_collapse` needs nftables, which was not installed.
+
+On the vector backend, 139,464 products of `multiply_secret` and 23,236 results of `check_subgroup` equaled those of blst. They included the identity, 0 to 69, the powers of 2 and their neighbors, multiples of the
+eigenvalue, all negations, the points with `x` below 4,096, and torsion of each combination of the cofactor's primes. By reading, each session samples a new dealing, so a wrong prediction reuses no secret.
+
+### A slower replay
+
+Since `88faeb61`, three threads replay the journal. Each build replayed the same 1,689 small blocks in turn, on four cores that other processes kept busy.
+
+| Build | Seconds |
+| --- | --- |
+| `e9545f13`, with one thread | 0.11, 7.8, 1.6, 0.10, 0.26, 1.1, 2.6, 2.0 |
+| With three threads | 4.0, 11.6, 23.8, 1.1, 0.14, 11.5, 0.14, 13.7 |
+
+A ninth pair is omitted, because the script read the previous log. In one run, six nodes that restarted together replayed for 2 to 39 s. The probable cause is that each block crosses two queues of eight, so the
+threads wait for a core hundreds of times. Since `e24069f8` they pass whole pages. In four pairs with 908 blocks on busy cores, the replay then took 1.0, 1.0, 0.5 and 1.1 s instead of 2.0, 1.7, 0.5 and 1.8.
+That change came after this check. Another model read it, and found the same order and results.
+
+### The changed tests
+
+No limit, workload or seed was edited to be weaker, but these tests cover less.
+
+| Commit | Test | Verdict |
+| --- | --- | --- |
+| `82ae654f` | Each scenario with a fault at the freeze's commit, such as `reference.toml`, and those of the simulator that stop nodes in `Frozen` | **Weaker without an edit.** The faulty validators have dealt by then. `19d50281` adds a reference run in which they never deal. `two_cores` and `faulty_dealers` act before the proposal, as they did |
+| `0c58b8c7` | A test on processes replaces `a_former_validator_keeps_relaying_although_no_observer_is_admitted` | Stricter for restarts, but **at `f15a0109` it lacks `max_observers = 0`** |
+| `2c5660a8` | The tables of the takeover policy keep a margin of 60 ms | As strict, but only `rules/takeover.rs` uses the default of 40 ms |
+
+### Not covered
+
+- The rows of the table of unchecked promises above, except for what this section names. No run had `shared_cores`, a remote signer, a Byzantine node, or more than seven validators at genesis under the checker.
+- A loss of unsynced writes, which matters most for the padding. Only the storage tests and the simulator have one.
+- Relays, which were only read. No checker's run cut a link, and none was shown to reach the refusal of a lagging node or the hedge of a batch.
+- A slow state root, a recovery with a loss, a sealed export under load, a wrong clock on the majority, and a suspension.
+- `recover report` with object stores, and its time limit. If that ends first, the report counts unlisted directories between two listed ones as present but unverified.
+- The Rust light client, the contract and the relayer.

@@ -76,6 +76,20 @@ Wrong guesses:
 
 The first row took 34 ms in another run, at a load average of 20. The second row was also measured during a slow period.
 
+## The endomorphism
+
+A validator of 1,000 took 207 ms against a limit of 200, and its dealing was over half of that. A dealing now splits each scalar into two halves of 128 bits (GLV), so it needs 130 doublings for each ciphertext instead of 260.
+The split is one multiplication by a reciprocal, without a correction step and so without a branch. The trace test covers it.
+
+These are three alternating runs of `handoff-bench dkg` in ms. The load average was above 100, which made the old program 1.2 to 2 times slower than in the earlier figures.
+
+| Validators | Dealing before | After | Validator before | After |
+| --- | --- | --- | --- | --- |
+| 150 | 19.5, 20.0, 18.5 | 15.9, 16.9, 15.4 | 41.6, 42.0, 44.8 | 40.0, 39.6, 37.4 |
+| 1,000 | 164, 137, 160 | 133, 107, 128 | 303, 251, 294 | 262, 233, 260 |
+
+A dealing is 20% cheaper, and not the expected 30%: the polynomial, the keys' decoding and the G2 points remain. The ratio of 0.89 would make the 207 ms about 183, which **no idle machine has confirmed**.
+
 ## What remains
 
 Counting only IFMA instructions, at two per cycle and 2.6 GHz, a dealing at W = 270 needs 34 groups of 268 doublings
@@ -86,5 +100,4 @@ table scans and the G2 points.
   Signing a vote (0.14 ms) is all scalar.
 - Each slot costs a verifier about 0.5 ms, in G2 decoding, subgroup checks and a pairing. With skewed stakes this
   dominates. A vector G2 would reduce it.
-- The GLV endomorphism would halve the doublings of a dealing, for about 30%.
 - An aggregator is quadratic, `dealers·W` decodings and additions in scalar code, and is the largest cost at 1,000 members.

@@ -71,7 +71,7 @@ The runs with another condition came afterwards, on the same hosts.
 | 40431 | New, `capacity` | 2,387 | 9,886, 7,184, 9,635 | 10,126 | 953 | 0 | 2,220 | 122.2 | 0.15, 0.60 |
 
 **All three runs miss 530,** which [three runs of `8de622c`](peaks-on-separate-machines.md#is-the-reference-run-slower-than-before) had met on other hosts at 45 cores. The hosts are the likely cause, since the p50 follows the steal.
-But I did not run `8de622c` on these hosts, and 0.5.0 was no slower here than on [earlier ones](reference-runs-of-0-6.md#the-result), so **a regression since `8de622c` is not excluded.** Alternate those two commits first.
+But I did not run `8de622c` on these hosts, and 0.5.0 was no slower here than on [earlier ones](reference-runs-of-0-6.md#the-result), so these runs did not exclude a regression since `8de622c`. [Later ones did](where-the-time-goes.md#there-was-no-regression).
 `capacity` committed 85,978/s here, and had no traces.
 
 **25 blocks a second save a fifth of the CPU time,** and on these hosts cost no latency. That still misses 0.22 cores here, and by proportion would meet it on the quieter hosts, where it should add 15 ms to a p99 that has 3 ms to spare.

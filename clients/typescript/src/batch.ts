@@ -115,7 +115,9 @@ export async function submitBatches(
   const runWorker = async () => {
     for (const batch of batches) {
       await pool
-        .runSubmission((node, window) => sendOpenSlots(batch, node, window, nodeCount))
+        .runSubmission(batch.length, (node, window) =>
+          sendOpenSlots(batch, node, window, nodeCount),
+        )
         .catch((error: unknown) => batch.map((slot) => slot.markUnknown(error as Error)));
     }
   };

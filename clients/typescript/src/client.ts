@@ -331,7 +331,7 @@ export class Client {
       throw result;
     };
     try {
-      return await this.#pool.runSubmission(submitToNode, isFinal, isInvalid);
+      return await this.#pool.runSubmission(1, submitToNode, isFinal, isInvalid);
     } catch (error) {
       throw isFinal(error) ? error : new UnknownOutcomeError(error as Error);
     }

@@ -4,7 +4,7 @@
  * The client moves to the next node after a retryable error, and pauses after each round of nodes. It also
  * moves on from a silent node, whose attempt stays open. A node that responds is asked first the next
  * time, and a silent one last. A submission skips a node whose `SendWindow` is full, and waits while
- * all are.
+ * all are. It also moves on once from a node that executes late, within a budget of transactions.
  */
 
 import { Backoff } from "./backoff.js";
@@ -19,6 +19,8 @@ const MAX_HEDGE_BURST = 1024;
 const HEDGES_PER_SUCCESS = 0.1;
 /** Past either limit, a hedge starts only if the nodes of all open attempts stay silent this long. */
 const SILENCE_CONFIRMATION_MS = 1000;
+/** The burst of transactions that may leave nodes which are behind. Each then costs ten successes. */
+const MAX_LAG_HEDGE_BURST = 8192;
 
 interface Node {
   client: NodeClient;
@@ -46,6 +48,7 @@ class Attempts<T> {
   outcome: Outcome<T> | undefined;
   /** This is the first error for which `endsRetries` holds. */
   terminalError: unknown;
+  hasLeftLaggingNode = false;
   #permanentError: unknown;
   /** The last error of each node that may still succeed, oldest first. */
   readonly #transientErrors = new Map<Node, ApiError>();
@@ -54,6 +57,8 @@ class Attempts<T> {
   constructor(
     private readonly isFinal: (error: unknown) => boolean,
     private readonly endsRetries: (error: unknown) => boolean,
+    /** The count is 0 for a read. */
+    readonly transactionCount = 0,
   ) {}
 
   /** Returns the shortest retry time of the overloaded nodes. */
@@ -79,7 +84,7 @@ class Attempts<T> {
     return hasApiErrorCode(error, "pruned") ? (transientError ?? error) : error;
   }
 
-  async runAttempt(node: Node, request: (onSilence: () => void) => Promise<T>): Promise<void> {
+  async runAttempt(node: Node, request: (onChange: () => void) => Promise<T>): Promise<void> {
     this.openNodes.add(node);
     try {
       const value = await request(() => this.#notifyChange?.());
@@ -134,6 +139,7 @@ export class NodePool {
   /** They are in order of preference. The array is replaced and never changed. */
   #nodes: readonly Node[];
   #hedgeBudget = MAX_HEDGE_BURST;
+  #lagHedgeBudget = MAX_LAG_HEDGE_BURST;
   readonly #queue = new SendQueue();
 
   constructor(
@@ -167,11 +173,13 @@ export class NodePool {
 
   /** Like `runOperation`, within the nodes' windows. `operation` counts its requests in the window. */
   runSubmission<T>(
+    transactionCount: number,
     operation: Operation<T>,
     isFinal: (error: unknown) => boolean = () => false,
     endsRetries: (error: unknown) => boolean = () => false,
   ): Promise<T> {
-    const [attempts, startedAtMs] = [new Attempts<T>(isFinal, endsRetries), performance.now()];
+    const attempts = new Attempts<T>(isFinal, endsRetries, transactionCount);
+    const startedAtMs = performance.now();
     let isRetry = false;
     const waitForWindow: Scheduler = async (node, startAttempt) => {
       // Without the shorter timeout, sustained overload would send each transaction after its expiry.
@@ -217,11 +225,15 @@ export class NodePool {
     if (outcome === undefined) throw attempts.getLastError();
     if ("error" in outcome) throw outcome.error;
     this.#hedgeBudget = Math.min(this.#hedgeBudget + HEDGES_PER_SUCCESS, MAX_HEDGE_BURST);
-    if (!outcome.node.monitor.isSilent()) this.#rotateNodes(this.#nodes.indexOf(outcome.node));
+    const refill = HEDGES_PER_SUCCESS * attempts.transactionCount;
+    this.#lagHedgeBudget = Math.min(this.#lagHedgeBudget + refill, MAX_LAG_HEDGE_BURST);
+    const { monitor } = outcome.node;
+    if (!monitor.isSilent() && !monitor.isBehind())
+      this.#rotateNodes(this.#nodes.indexOf(outcome.node));
     return outcome.value;
   }
 
-  /** Returns when the node's attempt has ended or the node is silent. */
+  /** Returns when the node's attempt has ended, the node is silent, or a submission may leave it. */
   async #tryNode<T>(
     node: Node,
     operation: Operation<T>,
@@ -234,13 +246,25 @@ export class NodePool {
       if (openNodes.size > 0 && !(await this.#acquireHedge(attempts))) return;
       const request = () => operation(node.client, node.window);
       await scheduleAttempt(node, () => {
-        void attempts.runAttempt(node, (onSilence) =>
-          this.#nodes.length > 1 ? node.monitor.monitorRequest(request, onSilence) : request(),
+        void attempts.runAttempt(node, (onChange) =>
+          this.#nodes.length > 1 ? node.monitor.monitorRequest(request, onChange) : request(),
         );
       });
     }
-    await attempts.waitUntil(() => !openNodes.has(node) || node.monitor.isSilent());
-    if (node.monitor.isSilent() && node === this.#nodes[0]) this.#rotateNodes(1);
+    const { monitor } = node;
+    await attempts.waitUntil(
+      () => !openNodes.has(node) || monitor.isSilent() || this.#acquireLagHedge(node, attempts),
+    );
+    if ((monitor.isSilent() || monitor.isBehind()) && node === this.#nodes[0]) this.#rotateNodes(1);
+  }
+
+  /** Returns whether the submission of `attempts` leaves `node` because that is behind. */
+  #acquireLagHedge<T>(node: Node, attempts: Attempts<T>): boolean {
+    const { hasLeftLaggingNode, transactionCount } = attempts;
+    if (hasLeftLaggingNode || transactionCount === 0 || !node.monitor.isBehind()) return false;
+    if (this.#lagHedgeBudget < transactionCount || this.#hedgeBudget < 1) return false;
+    this.#lagHedgeBudget -= transactionCount;
+    return (attempts.hasLeftLaggingNode = true);
   }
 
   /** Returns whether another attempt may start while those of `attempts` are open. */

@@ -24,12 +24,16 @@ const MAX_JITTER_MS = 1000;
 const JITTER_DECAY_MS = 10_240;
 /** The due times slip by this factor, which absorbs clock drift and a longer route. */
 const DRIFT_FACTOR = 1.01;
+/** A node is behind from this `lag_ms`. One with idle time executes a full block in a third of it. */
+const MAX_LAG_MS = 200;
 
 export interface Heartbeat {
   uptime_ms: number;
   height: number;
   /** The time to the next heartbeat. The default is 20. */
   interval_ms?: number;
+  /** How long the node has known of a commit that it has not executed. The default is 0. */
+  lag_ms?: number;
 }
 
 type OpenStream = (durationMs: number, signal: AbortSignal) => AsyncIterable<Heartbeat>;
@@ -37,6 +41,7 @@ type Timer = ReturnType<typeof setTimeout>;
 
 export class HeartbeatMonitor {
   #isSilent = false;
+  #isBehind = false;
   readonly #listeners = new Set<() => void>();
   #stream: AbortController | undefined;
   #retryAtMs = 0;
@@ -54,15 +59,19 @@ export class HeartbeatMonitor {
     return this.#isSilent;
   }
 
-  /** Follows the heartbeats during `request`, and calls `onSilence` each time that they stop. */
-  async monitorRequest<T>(request: () => Promise<T>, onSilence: () => void): Promise<T> {
-    this.#listeners.add(onSilence);
+  isBehind(): boolean {
+    return this.#isBehind;
+  }
+
+  /** Follows the heartbeats during `request`, and calls `onChange` when the node becomes silent or behind. */
+  async monitorRequest<T>(request: () => Promise<T>, onChange: () => void): Promise<T> {
+    this.#listeners.add(onChange);
     clearTimeout(this.#idleTimer);
     this.#startStream();
     try {
       return await request();
     } finally {
-      this.#listeners.delete(onSilence);
+      this.#listeners.delete(onChange);
       if (this.#listeners.size === 0) {
         clearTimeout(this.#retryTimer);
         this.#idleTimer = setTimeout(() => this.#stream?.abort(), IDLE_TIMEOUT_MS);
@@ -88,13 +97,14 @@ export class HeartbeatMonitor {
       do {
         const requestedAtMs = performance.now();
         this.#retryAtMs = requestedAtMs + RETRY_DELAY_MS;
-        for await (const { uptime_ms, interval_ms = DEFAULT_INTERVAL_MS } of this.openStream(
-          STREAM_DURATION_MS,
-          signal,
-        )) {
+        for await (const heartbeat of this.openStream(STREAM_DURATION_MS, signal)) {
+          const { uptime_ms, interval_ms = DEFAULT_INTERVAL_MS, lag_ms = 0 } = heartbeat;
           this.#roundTripMs = Math.min(this.#roundTripMs, performance.now() - requestedAtMs);
           const intervalMs = Math.min(Math.max(interval_ms, 1), MAX_INTERVAL_MS);
           this.#recordHeartbeat(uptime_ms, intervalMs, performance.now());
+          const wasBehind = this.#isBehind;
+          this.#isBehind = lag_ms >= MAX_LAG_MS;
+          if (this.#isBehind && !wasBehind) this.#notifyListeners();
         }
       } while (performance.now() >= this.#retryAtMs);
     } catch {
@@ -103,7 +113,12 @@ export class HeartbeatMonitor {
     }
     clearTimeout(this.#deadlineTimer);
     [this.#stream, this.#newest, this.#isSilent] = [undefined, undefined, false];
+    this.#isBehind = false;
     this.#startStream();
+  }
+
+  #notifyListeners(): void {
+    for (const listener of this.#listeners) listener();
   }
 
   #getToleranceMs(): number {
@@ -131,7 +146,7 @@ export class HeartbeatMonitor {
   #setDeadline(deadlineMs: number): void {
     const reportSilence = () => {
       this.#isSilent = true;
-      for (const listener of this.#listeners) listener();
+      this.#notifyListeners();
     };
     clearTimeout(this.#deadlineTimer);
     this.#deadlineTimer = setTimeout(() => {

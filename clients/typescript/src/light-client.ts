@@ -99,6 +99,15 @@ function createGenerationError(verification: Verification, expected: number): Ap
   return new ApiError("stale", message, true);
 }
 
+/**
+ * If the first checkpoint is more than 5 s old, `updateState` asks each other node once and takes the
+ * newest. A silent node gets its full timeout if the newest checkpoint is older than 2 minutes or a
+ * quarter of the trusting period.
+ *
+ * `not_found` has no proof, so it is thrown only after every node has responded or timed out, and later
+ * calls wait meanwhile. It does not count from a node whose checkpoint is unavailable, is of another
+ * chain or has a retired key.
+ */
 export class LightClient {
   #state: TrustedState;
   /** This is `#state` with the handoffs and preimages that failed calls have added to its history. */

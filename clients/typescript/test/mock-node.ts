@@ -26,9 +26,13 @@ export function createError(status: number, code: string): Reply {
   return [status, { code, message: code, retryable: status === 429 || status >= 500 }];
 }
 
-function streamHeartbeats(response: ServerResponse, shouldSend: () => boolean): void {
+function streamHeartbeats(
+  response: ServerResponse,
+  shouldSend: () => boolean,
+  lagMs: number,
+): void {
   const timer = setInterval(() => {
-    const heartbeat = { uptime_ms: Math.floor(performance.now()), height: 0 };
+    const heartbeat = { uptime_ms: Math.floor(performance.now()), height: 0, lag_ms: lagMs };
     if (shouldSend()) response.write(`${JSON.stringify(heartbeat)}\n`);
   }, 20);
   response.on("close", () => {
@@ -46,10 +50,11 @@ export async function startServer(
     bytes: Buffer,
   ) => Reply | Promise<Reply>,
   shouldSendHeartbeat?: () => boolean,
+  lagMs = 0,
 ): Promise<string> {
   const server = createServer((request, response) => {
     if (request.url?.startsWith("/v1/heartbeats")) {
-      if (shouldSendHeartbeat) streamHeartbeats(response, shouldSendHeartbeat);
+      if (shouldSendHeartbeat) streamHeartbeats(response, shouldSendHeartbeat, lagMs);
       else response.writeHead(404).end();
       return;
     }

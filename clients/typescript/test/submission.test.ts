@@ -61,6 +61,7 @@ function startNode(
   context: TestContext,
   decide: (nonce: number) => string | undefined | Promise<string | undefined>,
   retryAfterMs = 0,
+  lagMs?: number,
 ): Promise<string> {
   const buildItem = async ({ body }: Transaction) => {
     const code = await decide(Number(body.nonce));
@@ -68,15 +69,20 @@ function startNode(
     const retryable = ["overloaded", "stale"].includes(code);
     return { error: { code, message: code, retryable, retry_after_ms: retryAfterMs } };
   };
-  return startServer(context, async ({ pathname }, text, _, bytes) => {
-    if (pathname === "/v1/transactions") {
-      const item = await buildItem(JSON.parse(text) as Transaction);
-      return item.error ? [429, item.error] : [200, item];
-    }
-    const transactions = decodeBatch(bytes);
-    if (transactions.length > 1000 || bytes.length > 1 << 20) return [413, { code: "too_large" }];
-    return [200, encodeResults(await Promise.all(transactions.map(buildItem)))];
-  });
+  return startServer(
+    context,
+    async ({ pathname }, text, _, bytes) => {
+      if (pathname === "/v1/transactions") {
+        const item = await buildItem(JSON.parse(text) as Transaction);
+        return item.error ? [429, item.error] : [200, item];
+      }
+      const transactions = decodeBatch(bytes);
+      if (transactions.length > 1000 || bytes.length > 1 << 20) return [413, { code: "too_large" }];
+      return [200, encodeResults(await Promise.all(transactions.map(buildItem)))];
+    },
+    lagMs === undefined ? undefined : () => true,
+    lagMs,
+  );
 }
 
 test("a large batch is split, and only its open transactions are sent again", async (context) => {
@@ -90,6 +96,20 @@ test("a large batch is split, and only its open transactions are sent again", as
   assert.deepEqual(summarizeResults(results), [...Array(2500).keys()]);
   assert.equal(resentNonces.filter((nonce) => nonce % 2 === 1).length, 1250);
   assert.equal(resentNonces.length, 1250);
+});
+
+test("a batch leaves a node that is behind, and later ones start elsewhere", async (context) => {
+  let laggingCount = 0;
+  const holdTransaction = () => new Promise<undefined>(() => laggingCount++);
+  const client = createClient([
+    await startNode(context, holdTransaction, 0, 200),
+    await startNode(context, () => undefined),
+  ]);
+  for (let index = 0; index < 3; index++) {
+    const results = await client.submitBatch(buildTransactions(10));
+    assert.deepEqual(summarizeResults(results), [...Array(10).keys()]);
+  }
+  assert.ok(laggingCount <= 10, `the first node got ${laggingCount} transactions`);
 });
 
 test("each transaction of a batch fails as a single submission would", async (context) => {

@@ -50,7 +50,7 @@ pub struct OwnershipOffer {
 /// A current validator that more than 2/3 of the stake has reported as unreachable.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct InactiveEpochs {
-    /// Its present owner.
+    /// The validator's present owner.
     pub account: AccountId,
     /// The epochs with such a report since it was last reached. See `max_inactive_epochs`.
     pub epoch_count: u32,
@@ -59,7 +59,7 @@ pub struct InactiveEpochs {
 /// A validator that is in no future set until it resumes. Its stake is bonded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SuspendedValidator {
-    /// Its present owner.
+    /// The validator's present owner.
     pub account: AccountId,
     pub stake: Stake,
     pub keys: ValidatorKeys,
@@ -102,7 +102,7 @@ pub struct GovernanceInfo {
     /// The validators that are on the way to a suspension. It is omitted if there are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub inactive_epochs: Vec<InactiveEpochs>,
-    /// It is ordered by account, and omitted if there are none.
+    /// The list is ordered by account, and omitted if it is empty.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub suspended_validators: Vec<SuspendedValidator>,
 }

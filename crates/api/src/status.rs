@@ -116,7 +116,7 @@ pub struct Status {
 
     /// This node's validator in `local_epoch`. `null` on a non-voting node.
     pub validator: Option<AccountId>,
-    /// It is present while this node's validator is suspended.
+    /// The field is present while this node's validator is suspended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub suspension: Option<Suspension>,
     /// Whether another node holds the lease of this node's remote signer, and so runs its validator.

@@ -1,6 +1,11 @@
 //! Runs a scenario's load, churn and reads against a network, then checks the history.
 //!
 //! `run` and `drive` differ only in their [`Environment`].
+//!
+//! The load starts when every genesis validator is ready. It ends 2 s after the last handoff, or
+//! once every timed fault and burst has ended and the faulted nodes serve again. Transfers go to
+//! all nodes in turn through the SDK's failover client, which is not told of faults. About 40 reads
+//! a second go to random nodes, and more to faulted and recovering ones.
 
 use std::fs::File;
 use std::io::Write;
@@ -380,7 +385,8 @@ impl<'a> Driver<'a> {
         };
         reader.stream_log(log_size, check_page).await?;
         report.violations.extend(checker.finish_check());
-        let has_acknowledgement = history.submissions.iter().any(|s| s.acknowledgement.is_some());
+        let has_acknowledgement =
+            history.submissions.iter().any(|submission| submission.acknowledgement.is_some());
         if has_acknowledgement && history.receipts.is_empty() {
             report.errors.push("no node served a receipt".into());
         }

@@ -56,7 +56,6 @@ fn check_fault(fault: &Fault) -> Result<()> {
         fault.duration_epochs.is_none() || fault.action.requires_hooks(),
         "duration_epochs is set, but a stopped node reports no epoch: use duration_ms"
     );
-    ensure!(fault.offset_ms >= 0, "offset_ms is {}, expected at least 0", fault.offset_ms);
     Ok(())
 }
 
@@ -112,7 +111,8 @@ impl HostedNode<'_> {
 
     /// Returns the indices of the selected nodes at the start of the fault.
     async fn wait_for_selection(&self, fault: &Fault, number: usize) -> Vec<usize> {
-        self.wait_for_event(Event::new(fault.epoch, EventKind::EpochStart)).await;
+        let epoch_start = Event::new(fault.epoch, EventKind::EpochStart);
+        let first_status = self.wait_for_event(epoch_start).await;
         // The set is read before the event, after which the chain may be stopped.
         let members = retry_request(async || self.client.get_epoch(fault.epoch).await).await;
         let describe_node = |&account: &AccountId| {
@@ -121,11 +121,20 @@ impl HostedNode<'_> {
             Candidate { account, stake, is_available: true, ..Candidate::default() }
         };
         let candidates: Vec<_> = self.accounts.iter().map(describe_node).collect();
-        let mut status = self.wait_for_event(fault.get_start_event()).await;
-        if fault.offset_ms > 0 {
-            tokio::time::sleep(Duration::from_millis(fault.offset_ms.unsigned_abs())).await;
-            status = self.wait_for_event(fault.get_start_event()).await;
-        }
+        let status = if fault.offset_ms < 0 {
+            let freeze_ms = first_status.epoch_start_timestamp_ms + first_status.epoch_duration_ms;
+            let due_ms = freeze_ms.saturating_add_signed(fault.offset_ms);
+            tokio::time::sleep(Duration::from_millis(due_ms.saturating_sub(get_unix_time_ms())))
+                .await;
+            self.wait_for_event(epoch_start).await
+        } else {
+            let mut status = self.wait_for_event(fault.get_start_event()).await;
+            if fault.offset_ms > 0 {
+                tokio::time::sleep(Duration::from_millis(fault.offset_ms.unsigned_abs())).await;
+                status = self.wait_for_event(fault.get_start_event()).await;
+            }
+            status
+        };
         let generator = &mut derive_generator(self.scenario.seed, "fault", number as u64);
         select_nodes(fault, &candidates, status.leader, generator)
     }

@@ -49,7 +49,8 @@ pub struct Latencies {
 
 impl Latencies {
     pub fn new(submissions: &[Submission]) -> Self {
-        let valid = submissions.iter().filter(|s| s.kind == SubmissionKind::Transfer);
+        let valid =
+            submissions.iter().filter(|submission| submission.kind == SubmissionKind::Transfer);
         let measure =
             |s: &Submission| (s.scheduled_us, s.finished_us.saturating_sub(s.scheduled_us));
         let mut transfers: Vec<_> = valid.clone().map(measure).collect();
@@ -83,7 +84,8 @@ impl Latencies {
     pub fn summarize_steady(&self, load_start_us: u64, windows_us: &[Range<u64>]) -> Percentiles {
         let is_steady = |time_us: &u64| {
             let index = windows_us.partition_point(|window| window.start <= *time_us);
-            let is_in_window = windows_us[..index].last().is_some_and(|w| w.contains(time_us));
+            let is_in_window =
+                windows_us[..index].last().is_some_and(|window| window.contains(time_us));
             *time_us >= load_start_us + WARM_UP_US && !is_in_window
         };
         let steady = self.transfers.iter().filter(|(time_us, _)| is_steady(time_us));
@@ -161,7 +163,9 @@ fn list_gaps(transfers: &[(u64, u64)], acknowledged_us: &[u64]) -> Vec<(u64, u64
     let mut arrivals = transfers.iter().peekable();
     let (mut gaps, mut previous_us, mut outstanding_until_us) = (Vec::new(), 0, 0);
     for end_us in acknowledged_us.iter().copied().chain(last_finish_us) {
-        while let Some((start_us, latency_us)) = arrivals.next_if(|t| t.0 <= previous_us) {
+        while let Some((start_us, latency_us)) =
+            arrivals.next_if(|arrival| arrival.0 <= previous_us)
+        {
             outstanding_until_us = outstanding_until_us.max(start_us + latency_us);
         }
         let start_us = match outstanding_until_us > previous_us {

@@ -53,7 +53,7 @@ pub fn plot_report(arguments: &PlotArguments) -> Result<()> {
         label = format!("Seconds from the freeze of epoch {}", handoff.epoch);
     }
     let buckets: Vec<_> =
-        data.latency_series.iter().filter(|b| range_ms.contains(&b.time_ms)).collect();
+        data.latency_series.iter().filter(|bucket| range_ms.contains(&bucket.time_ms)).collect();
     ensure!(buckets.len() > 1, "the report has no latency series for this interval");
 
     let get_x = |time_ms: f64| (time_ms - origin_ms) / 1000.0;
@@ -99,7 +99,9 @@ pub fn plot_report(arguments: &PlotArguments) -> Result<()> {
     ];
     for (name, color, get_y) in lines {
         let style = color.stroke_width(2);
-        let points = buckets.iter().filter_map(|b| Some((get_x(b.time_ms), get_y(&b.latency)?)));
+        let points = buckets
+            .iter()
+            .filter_map(|bucket| Some((get_x(bucket.time_ms), get_y(&bucket.latency)?)));
         let series = chart.draw_series(LineSeries::new(points, style))?;
         series.label(name).legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], style));
     }

@@ -93,7 +93,7 @@ impl ReadLoad {
         Some((id, acknowledgement?))
     }
 
-    /// `docs/operators/scenarios.md` states these proportions.
+    /// `scenarios/README.md` states these proportions.
     fn sample_request(&self, generator: &mut Generator, time_us: u64) -> Request {
         let percentile = generator.random_range(0..100);
         match (percentile, (percentile < 25).then(|| self.sample_acknowledged(generator)).flatten())

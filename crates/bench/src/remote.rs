@@ -311,7 +311,8 @@ async fn join_network(network: &Network, epoch: Epoch) {
     print_progress(network.clock, format_args!("waiting for epoch {epoch}"));
     network.wait_for_event(Event::new(epoch, EventKind::EpochStart)).await;
     let (current, next) = loop {
-        if let Some(client) = network.client.select_node().map(|c| c.with_timeout(LIVENESS_TIMEOUT))
+        if let Some(client) =
+            network.client.select_node().map(|client| client.with_timeout(LIVENESS_TIMEOUT))
             && let Ok(sets) =
                 tokio::try_join!(client.get_current_epoch(), client.get_next_validators())
         {

@@ -1,6 +1,10 @@
-//! The report of a run. `docs/operators/benchmarking.md` defines each field.
+//! The report of a run. `docs/operators/benchmarking.md` defines its main fields.
 //!
 //! A `time_ms` counts from the start of the harness's clock. A figure without samples is `null`.
+//!
+//! An event's time is when the first of five long polls shows it. The harness keeps at most 200,000
+//! transfers in flight, or 4 s of its highest rate if that is more. A transfer that it cannot send
+//! within 30 s counts as unacknowledged.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -34,6 +38,8 @@ pub struct Report {
     /// Missed handoffs, exits of nodes, faults without effect and failures of the harness.
     pub errors: Vec<String>,
     pub unacknowledged: usize,
+    /// With `retry_overloaded = false`, the valid transfers that got a 429. Only this field and
+    /// `refusal_latency` count them.
     pub refused: usize,
     pub refusal_latency: Percentiles,
     pub steady_p50_ms: Option<f64>,
@@ -44,42 +50,62 @@ pub struct Report {
     pub max_commit_gap_ms: Option<f64>,
     pub max_commit_gap_time_ms: Option<f64>,
     pub max_gate_ms: Option<f64>,
+    /// The terms that timed out under load, at the median node.
     pub term_timeout_count: u64,
+    /// The terms that a standby took over under load, at the median node.
     pub takeover_count: u64,
+    /// The submissions of each valid transfer, with hedges and retries.
     pub requests_per_transfer: Option<f64>,
+    /// The size of the largest transcript.
     pub transcript_bytes: usize,
+    /// The nodes' CPU time since their start.
     pub cpu_seconds: f64,
+    /// The largest node's peak memory.
     pub max_rss_mib: f64,
 
     /// The Unix time at which every `time_ms` is 0.
     pub start_unix_ms: u64,
     pub load_start_time_ms: f64,
     pub load_seconds: f64,
+    /// The nodes' CPU time under load.
     pub load_cpu_seconds: f64,
+    /// The nodes' writes to files under load.
     pub load_written_bytes: u64,
     pub harness_cpu_seconds: f64,
     pub check_seconds: f64,
     pub harness_max_rss_mib: f64,
+    /// The nodes' CPU time by thread name.
     pub thread_cpu_seconds: BTreeMap<String, f64>,
+    /// The peer traffic of all nodes.
     pub bytes_sent: f64,
+    /// The longest time from a fault's end until its nodes responded about the current epoch.
     pub max_time_to_serve_ms: Option<f64>,
     pub overall_latency: Percentiles,
     pub send_delay: Percentiles,
     pub steady_stages: StageReports,
+    /// The mean latency outside the stages: HTTP, the client's round trip, and requests to failed
+    /// nodes.
     pub client_mean_ms: Option<f64>,
+    /// The failed submissions, by error code.
     pub failed_attempts: BTreeMap<String, u64>,
     pub rejections: BTreeMap<String, u64>,
+    /// The latency of the reads of `load.read_rate`.
     pub read_latency: Percentiles,
+    /// The reads that were not sent because too many were open.
     pub unsent_reads: usize,
     pub refused_reads: BTreeMap<String, u64>,
+    /// The number of records of each kind that the checker has checked.
     pub checked: BTreeMap<&'static str, usize>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub activation: Option<ActivationReport>,
     pub handoffs: Vec<HandoffReport>,
+    /// If the `incoming_stake_fraction` of stopped nodes reaches 1/3, the gate lasts until they
+    /// return.
     pub faults: Vec<FaultReport>,
     pub drivers: Vec<DriverReport>,
     pub nodes: Vec<NodeReport>,
     pub leaders: Vec<LeaderReport>,
+    /// The percentiles of each 100 ms.
     pub latency_series: Vec<Bucket>,
     /// Each node's `/v1/status` at the time of a failure.
     pub statuses: BTreeMap<String, handoff_api::Status>,
@@ -120,6 +146,7 @@ pub struct HandoffReport {
     #[serde(default)]
     pub p99_ms: Option<f64>,
     #[serde(default)]
+    /// Nodes are scraped every 5 s, so these include up to 6 s before and after the handoff.
     pub stages: StageReports,
 }
 
@@ -207,8 +234,9 @@ impl Report {
         let worst = latencies.find_worst_window(load_us.clone());
         self.worst_window_p99_ms = worst.map(|(_, p99_ms)| p99_ms);
         self.worst_window_time_ms = worst.map(|(start_us, _)| convert_to_ms(start_us));
-        self.handoff_p99_ms =
-            find_maximum(windows.iter().cloned().map(|w| latencies.summarize_interval(w).p99_ms));
+        self.handoff_p99_ms = find_maximum(
+            windows.iter().cloned().map(|window| latencies.summarize_interval(window).p99_ms),
+        );
         self.overall_latency = latencies.summarize_interval(0..u64::MAX);
         let gap = latencies.find_longest_gap(latencies.first_acknowledged_us..u64::MAX);
         self.max_commit_gap_ms = gap.map(|gap| gap.duration_ms);
@@ -225,9 +253,12 @@ impl Report {
         self.committed_per_second =
             latencies.acknowledged_count as f64 * 1e6 / busy_us.max(1) as f64;
         self.unacknowledged = latencies.unacknowledged_count;
-        let refused = submissions.iter().filter(|s| s.kind == SubmissionKind::Refused);
-        self.refusal_latency =
-            Percentiles::compute(refused.map(|s| s.finished_us.saturating_sub(s.scheduled_us)));
+        let refused =
+            submissions.iter().filter(|submission| submission.kind == SubmissionKind::Refused);
+        self.refusal_latency = Percentiles::compute(
+            refused
+                .map(|submission| submission.finished_us.saturating_sub(submission.scheduled_us)),
+        );
         self.refused = self.refusal_latency.count;
         self.requests_per_transfer = self.compute_requests_per_transfer(submissions);
         self.load_start_time_ms = convert_to_ms(load_us.start);
@@ -304,14 +335,17 @@ impl Report {
         let transcript_sizes =
             history.epochs.iter().map(|record| get_encoded_size(&record.transcript));
         self.transcript_bytes = transcript_sizes.max().unwrap_or_default();
-        let responses = || history.submissions.iter().filter_map(|s| s.acknowledgement.as_ref());
+        let responses = || {
+            history.submissions.iter().filter_map(|submission| submission.acknowledgement.as_ref())
+        };
         for response in responses() {
             if let Outcome::Rejected(reason) = response.outcome {
                 let code = serde_json::json!(reason).as_str().unwrap_or_default().to_owned();
                 *self.rejections.entry(code).or_default() += 1;
             }
         }
-        let count_kind = |kind| history.submissions.iter().filter(|s| s.kind == kind).count();
+        let count_kind =
+            |kind| history.submissions.iter().filter(|submission| submission.kind == kind).count();
         self.checked.extend([
             ("log_entries", log_size as usize),
             ("acknowledgements", responses().count()),
@@ -319,7 +353,9 @@ impl Report {
             ("bad_signatures", count_kind(SubmissionKind::BadSignature)),
             (
                 "stake_changes",
-                responses().filter(|a| matches!(a.outcome, Outcome::StakeChanged { .. })).count(),
+                responses()
+                    .filter(|response| matches!(response.outcome, Outcome::StakeChanged { .. }))
+                    .count(),
             ),
             ("epoch_reads", history.epoch_reads.iter().filter_map(|read| read.response).count()),
             (

@@ -252,13 +252,16 @@ impl BufferedTable {
         .unwrap_or_else(|| self.get_item(index).is_some_and(|(other, _)| other == *account))
     }
 
-    /// Loads the accounts of the rows at `indices` into the CPU caches.
-    pub fn touch_account_ids(&self, indices: &[usize]) {
+    /// Whether each of `accounts` has the row at its element of `indices`. The cache misses overlap.
+    pub fn has_accounts_at(&self, indices: &[usize], accounts: &[&AccountId]) -> bool {
         self.read_base(|base| {
-            for index in indices.iter().filter(|index| **index < base.get_length()) {
-                std::hint::black_box(*base.get_account(*index));
-            }
-        });
+            let is_match =
+                |(&index, &account): (&usize, &&AccountId)| match index < base.get_length() {
+                    true => base.get_account(index) == account,
+                    false => self.has_account_at(index, account),
+                };
+            indices.iter().zip(accounts).filter(|pair| is_match(*pair)).count() == accounts.len()
+        })
     }
 }
 

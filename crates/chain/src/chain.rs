@@ -205,10 +205,8 @@ impl<'a> Executor<'a> {
         digests: &[Hash],
     ) {
         let (timestamp_ms, epoch) = (context.timestamp_ms, context.epoch_state.get_epoch());
-        let valid = transactions.iter().zip(digests).filter(|(Transaction { body, .. }, _)| {
-            let lifetime_ms = body.expires_at_ms.saturating_sub(timestamp_ms);
-            (1..=self.parameters.max_expiry_ms).contains(&lifetime_ms) && body.check_form().is_ok()
-        });
+        let valid = (transactions.iter().zip(digests))
+            .filter(|(transaction, _)| transaction.body.is_valid_at(timestamp_ms, self.parameters));
         let mut accepted = Vec::with_capacity(transactions.len());
         accepted.extend(
             valid.map(|(transaction, digest)| (transaction.body.build_id(digest), transaction)),

@@ -19,6 +19,7 @@ mod index;
 mod manifest;
 mod parallel;
 mod placeholder;
+mod prediction;
 mod proof;
 mod reader;
 mod replay;

@@ -24,12 +24,12 @@ impl ChainReader {
         self.replay_index.read().find_position(&self.state.replay_buckets, id)
     }
 
-    /// Loads what [`ChainReader::find_position`] reads for `ids` into the CPU caches. The cache misses
-    /// overlap, which the lock of each separate look-up prevents.
-    pub fn prefetch_positions(&self, ids: &[TransactionId]) {
+    /// Whether [`ChainReader::find_position`] knows none of `ids`. The cache misses overlap, which the
+    /// lock of each separate look-up prevents.
+    pub fn are_ids_new(&self, ids: &[TransactionId]) -> bool {
         let mut items = Vec::from_iter(ids.iter().map(|id| (*id, ())));
         self.replay_index.read().retain_new_items(&self.state.replay_buckets, &mut items);
-        std::hint::black_box(items);
+        items.len() == ids.len()
     }
 
     /// Returns the chain time of the newest block whose execution has begun.

@@ -10,7 +10,7 @@ use handoff_types::{
     Round, TableProof, Transaction, Validator, encode,
 };
 
-use crate::application::{Restorer, check_transaction};
+use crate::application::{Restorer, check_chain_rules, check_transaction};
 use crate::replay::Buckets;
 use crate::segment::ITEM_BYTES;
 use crate::{
@@ -63,6 +63,12 @@ impl Snapshot {
 
     pub fn get_frontier(&self) -> &Frontier {
         &self.frontier
+    }
+
+    /// Returns this state with another log, whose entries need not exist.
+    #[cfg(feature = "testing")]
+    pub fn with_frontier(self, frontier: Frontier) -> Self {
+        Self { frontier, ..self }
     }
 
     /// Whether no block of this state's epoch has executed.
@@ -138,6 +144,15 @@ impl Snapshot {
     /// Decides cheaply whether `transaction` would get a log entry in this state.
     pub fn check_transaction(&self, transaction: &Transaction) -> Result<(), Refusal> {
         check_transaction(&*self.application, &self.get_context(), transaction)
+    }
+
+    /// Returns true only if [`Snapshot::check_transaction`] accepts each of `transactions`.
+    pub fn are_accepted(&self, transactions: &[&Transaction]) -> bool {
+        let (application, context) = (&*self.application, &self.get_context());
+        application.are_accepted(context, transactions)
+            && transactions
+                .iter()
+                .all(|other| check_chain_rules(application, context, other).is_ok())
     }
 
     /// See [`ValidatorPolicy::get_bound_signature_epoch`].

@@ -1,22 +1,19 @@
 //! An account's entries, and its balance with a proof or at a log size.
 
 use std::num::NonZeroUsize;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
-use handoff_client::api::{Cursor, Entry, ErrorCode, parse_account};
-use handoff_client::{LightClient, LightClientError, NodeClient};
-use handoff_types::{AccountId, Action, BalanceProof, Position};
+use handoff_client::api::{Cursor, Entry, parse_account};
+use handoff_client::{LightClient, NodeClient};
+use handoff_types::{AccountId, Action, Position};
 use serde_json::{Value, json};
 
+use crate::checkpoint_wait::wait_for_state_proof;
 use crate::light_client::Providers;
-use crate::nodes::{NodeList, Nodes};
+use crate::nodes::Nodes;
 use crate::output::Output;
 use crate::proofs::TrustSource;
-
-/// The timeout exceeds the longest `checkpoint_interval_ms`.
-pub const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(65);
-pub const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Where a stream of entries continues, and how long to wait for it.
 #[derive(clap::Args)]
@@ -127,42 +124,14 @@ pub struct VerifyBalance {
 }
 
 impl VerifyBalance {
-    /// A node's wait for a checkpoint may be shorter than `checkpoint_interval_ms`. The retries have
-    /// a fixed `min_position`, since each would otherwise require a later checkpoint.
-    async fn fetch_proof(
-        &self,
-        client: &mut LightClient,
-    ) -> Result<BalanceProof, LightClientError> {
-        let (started_at, mut min_position) = (Instant::now(), self.min_position);
-        loop {
-            let proof_error = match client.fetch_balance(&self.account, min_position).await {
-                Err(LightClientError::Request(error))
-                    if error.get_code() == Some(ErrorCode::HistoryUnavailable)
-                        && started_at.elapsed() < CHECKPOINT_TIMEOUT =>
-                {
-                    error
-                }
-                result => return result,
-            };
-            // This read fails if the chain has stopped, and then no checkpoint follows.
-            let fetch_present =
-                async |node: &NodeClient| node.get_balance(&self.account, None).await;
-            // The size only selects a checkpoint, which is verified, so it needs no genesis hash.
-            let nodes = NodeList(self.providers.nodes.create_linked_clients()?);
-            let log_size = match nodes.query(fetch_present).await {
-                // That node's checkpoint is unverified, so its `not_found` does not count.
-                Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
-                    return Err(proof_error.into());
-                }
-                result => result?.log_size,
-            };
-            min_position = min_position.or(log_size.checked_sub(1).map(Position));
-            tokio::time::sleep(RETRY_INTERVAL).await;
-        }
-    }
-
     pub async fn run_command(self, output: &Output) -> Result<()> {
-        let fetch_balance = async |client: &mut LightClient| self.fetch_proof(client).await;
+        let fetch_balance = async |client: &mut LightClient| {
+            let fetch_proof = async |position| client.fetch_balance(&self.account, position).await;
+            let read_log_size =
+                async |node: &NodeClient| Ok(node.get_balance(&self.account, None).await?.log_size);
+            wait_for_state_proof(&self.providers, self.min_position, fetch_proof, read_log_size)
+                .await
+        };
         let (proof, uncompared_providers) =
             self.trust.run_light_client(&self.providers, fetch_balance).await?;
         let checkpoint = &proof.checkpoint.checkpoint;

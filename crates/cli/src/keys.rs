@@ -129,7 +129,7 @@ fn select_retained(identities: &[PublicKey], named: &HashSet<PublicKey>) -> Vec<
 async fn fetch_named_identities(config: &Config) -> Result<HashSet<PublicKey>> {
     let node = create_local_client(config)?;
     // A key moves from the pending set to the frozen and the current one, so this order misses none.
-    // It also moves to and from the suspended set, which is therefore read before and after them.
+    // A key also moves to and from the suspended set, which is therefore read before and after them.
     let mut suspended = fetch_suspended_validators(&node).await?;
     let next = node.get_next_validators().await?;
     let current = node.get_current_epoch().await?;

@@ -1,5 +1,5 @@
-//! The `handoff` command, for the ledger or any other application. `docs/operators/cli.md` lists its subcommands
-//! and exit codes.
+//! The `handoff` command, for the ledger or any other application. `docs/operators/cli.md` has its common
+//! options and its exit codes.
 //!
 //! ```no_run
 //! fn main() -> std::process::ExitCode {
@@ -9,6 +9,7 @@
 
 mod accounts;
 mod agreement;
+mod checkpoint_wait;
 mod config;
 mod confirmation;
 mod exit;

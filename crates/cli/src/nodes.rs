@@ -3,6 +3,9 @@
 //! Any one of several nodes may be the only one that responds, so comparing them with each other
 //! cannot show that they belong to the intended chain. A command that trusts their responses needs
 //! the genesis hash, and skips a node that has another.
+//!
+//! `receipt`, `audit` and `trusted-hash` use a ready node. If none is ready, they take the newest
+//! response, which `trusted-hash` does only with `--allow-not-ready`.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;

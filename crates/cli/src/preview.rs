@@ -1,4 +1,7 @@
 //! What the command line checks about a transaction before it is signed.
+//!
+//! `transfer` accepts the all-zero account, from which nobody can spend, only in the checksummed
+//! form. `--dry-run` exits with 5 if the balance is too low.
 
 use anyhow::Result;
 use handoff_chain::Refusal;

@@ -16,7 +16,7 @@ use handoff_types::{Epoch, Hash, Position, SignedCheckpoint};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::accounts::{CHECKPOINT_TIMEOUT, RETRY_INTERVAL};
+use crate::checkpoint_wait::{CHECKPOINT_TIMEOUT, RETRY_INTERVAL};
 use crate::exit::Exit;
 use crate::light_client::{Providers, report_uncompared};
 use crate::nodes::Nodes;

@@ -48,7 +48,7 @@ pub async fn measure_round_trip(
     wait_for_value(|| network.get_round_trip(&identity_key), failure).await
 }
 
-/// Passes if a node of the chain answers at `address`, and is not that of another validator. It may
+/// Passes if a node of the chain responds at `address`, and is not that of another validator. It may
 /// have new keys, whose rotation follows.
 async fn check_new_address(
     chain_id: ChainId,
@@ -58,7 +58,7 @@ async fn check_new_address(
     let network = start_network(chain_id, vec![address.into()])?;
     let find_peer = || network.find_peer(&network.find_seed(address)?);
     let peer =
-        wait_for_value(find_peer, format!("no node of this chain answered at {address}")).await?;
+        wait_for_value(find_peer, format!("no node of this chain responded at {address}")).await?;
     match other_validators.iter().find(|(identity, _)| peer.get_identities().contains(identity)) {
         Some((_, account)) => Err(Exit::Unavailable
             .create_error(format!("the node at {address} is that of validator {account}"))),
@@ -75,7 +75,7 @@ pub struct ReachabilityCheck {
 
 impl ReachabilityCheck {
     /// Passes unless `body` is an uncommitted join, resumption, rotation or change of address whose node
-    /// does not answer. The transactions of `batch` are submitted with it, and may commit first.
+    /// does not respond. The transactions of `batch` are submitted with it, and may commit first.
     pub async fn check_transaction(
         &self,
         body: &TransactionBody,

@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 
 use crate::output::{Output, print_progress};
 
-/// It exceeds the hex of a signature with a line ending.
+/// The limit exceeds the hex of a signature with a line ending.
 const MAX_SIGNATURE_FILE_BYTES: u64 = 1024;
 
 #[derive(Serialize, Deserialize)]

@@ -1,16 +1,13 @@
 //! Reading the state of an application other than the ledger.
 
-use std::time::Instant;
-
 use anyhow::Result;
-use handoff_client::api::ErrorCode;
-use handoff_client::{LightClient, LightClientError, NodeClient, VerifiedValue};
+use handoff_client::{LightClient, NodeClient, VerifiedValue};
 use handoff_types::Position;
 use serde_json::json;
 
-use crate::accounts::{CHECKPOINT_TIMEOUT, RETRY_INTERVAL};
+use crate::checkpoint_wait::wait_for_state_proof;
 use crate::light_client::Providers;
-use crate::nodes::{NodeList, Nodes};
+use crate::nodes::Nodes;
 use crate::output::Output;
 use crate::proofs::TrustSource;
 
@@ -41,31 +38,14 @@ pub struct VerifyState {
 }
 
 impl VerifyState {
-    /// A node's wait for a checkpoint may be shorter than `checkpoint_interval_ms`. The retries have
-    /// a fixed `min_position`, since each would otherwise require a later checkpoint.
-    async fn fetch_value(
-        &self,
-        client: &mut LightClient,
-    ) -> Result<VerifiedValue, LightClientError> {
-        let (started_at, mut min_position) = (Instant::now(), self.min_position);
-        loop {
-            match client.fetch_state_value(&self.key, min_position).await {
-                Err(LightClientError::Request(error))
-                    if error.get_code() == Some(ErrorCode::HistoryUnavailable)
-                        && started_at.elapsed() < CHECKPOINT_TIMEOUT => {}
-                result => return result,
-            }
-            // This read fails if the chain has stopped, and then no checkpoint follows.
-            let fetch_present = async |node: &NodeClient| node.get_state_value(&self.key).await;
-            let nodes = NodeList(self.providers.nodes.create_linked_clients()?);
-            let log_size = nodes.query(fetch_present).await?.log_size;
-            min_position = min_position.or(log_size.checked_sub(1).map(Position));
-            tokio::time::sleep(RETRY_INTERVAL).await;
-        }
-    }
-
     pub async fn run_command(self, output: &Output) -> Result<()> {
-        let fetch_value = async |client: &mut LightClient| self.fetch_value(client).await;
+        let fetch_value = async |client: &mut LightClient| {
+            let fetch_proof = async |position| client.fetch_state_value(&self.key, position).await;
+            let read_log_size =
+                async |node: &NodeClient| Ok(node.get_state_value(&self.key).await?.log_size);
+            wait_for_state_proof(&self.providers, self.min_position, fetch_proof, read_log_size)
+                .await
+        };
         let (VerifiedValue { value, checkpoint }, uncompared_providers) =
             self.trust.run_light_client(&self.providers, fetch_value).await?;
         output.print_result(&json!({

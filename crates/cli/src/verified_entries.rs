@@ -9,7 +9,8 @@ use handoff_types::{AccountId, Position};
 use serde::Serialize;
 use serde_json::json;
 
-use crate::accounts::{CHECKPOINT_TIMEOUT, PageStart, RETRY_INTERVAL, summarize_entries};
+use crate::accounts::{PageStart, summarize_entries};
+use crate::checkpoint_wait::{CHECKPOINT_TIMEOUT, RETRY_INTERVAL};
 use crate::light_client::Providers;
 use crate::output::Output;
 use crate::proofs::TrustSource;

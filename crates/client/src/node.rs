@@ -340,11 +340,9 @@ impl NodeClient {
         let is_binary =
             response.headers().get(CONTENT_TYPE).is_some_and(|value| value == BINARY_CONTENT_TYPE);
         let (status, body) = client.check_response(&path, response)?;
-        // A server may ignore `accept`, as releases up to 0.5.0 do.
         if !is_binary {
-            let LogPage { entries, next_position, generation } = self.parse_json(status, &body)?;
-            let entries = entries.into_iter().map(Into::into).collect();
-            return Ok(BinaryLogPage { entries, next_position, generation });
+            let cause = format!("expected the content type {BINARY_CONTENT_TYPE}");
+            return Err(self.describe_invalid_response(status, cause));
         }
         decode(&body).map_err(|error| self.describe_invalid_response(status, error))
     }

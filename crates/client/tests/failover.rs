@@ -67,6 +67,61 @@ async fn a_node_is_avoided_only_while_it_forwards_much_more_slowly_than_most() {
     }
 }
 
+/// Submits batches of two until `condition` holds, and returns whether that took under a minute.
+async fn submit_batches_until(client: &Client, mut condition: impl FnMut() -> bool) -> bool {
+    let submit = async {
+        while !condition() {
+            let results = client.submit_batch(&[0, 1].map(build_transaction)).await;
+            assert!(results.iter().all(Result::is_ok), "{results:?}");
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), submit).await.is_ok()
+}
+
+#[tokio::test]
+async fn batches_avoid_a_node_only_while_it_executes_later_than_most() {
+    let (nodes, client) = start_nodes([COMMIT; 4]).await;
+    for (heights, expected) in
+        [([5, 9, 9, 9], [false, true, true, true]), ([9, 9, 9, 1000], [true; 4])]
+    {
+        nodes.iter().zip(heights).for_each(|(node, height)| _ = node.height.send_replace(height));
+        let list_counts = || Vec::from_iter(nodes.iter().map(MockNode::get_submission_count));
+        let mut history = Vec::new();
+        let has_expected_nodes = || {
+            history.push(list_counts());
+            history.last_chunk::<24>().is_some_and(|[first, .., last]| {
+                first.iter().zip(last).map(|(first, last)| last > first).eq(expected)
+            })
+        };
+        assert!(submit_batches_until(&client, has_expected_nodes).await, "heights {heights:?}");
+    }
+}
+
+/// The node keeps acknowledging other requests, so only a hedge can complete the batch.
+#[tokio::test]
+async fn an_overtaken_batch_is_hedged() {
+    let hour = Duration::from_secs(3600);
+    let (nodes, client) = start_nodes([Behavior::Commit { latency: hour }, COMMIT]).await;
+    client.set_nodes([&nodes[0].url]).expect("the URL is valid");
+    let batch = [7, 8].map(build_transaction);
+    let mut submission = Box::pin(client.submit_batch(&batch));
+    while nodes[0].get_submission_count() == 0 {
+        assert!(tokio::time::timeout(Duration::from_millis(5), &mut submission).await.is_err());
+    }
+    nodes[0].behavior.send_replace(COMMIT);
+    client.set_nodes(nodes.iter().map(|node| &node.url)).expect("the URLs are valid");
+    let overtake = async {
+        loop {
+            client.submit_batch(&[build_transaction(0)]).await;
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        results = submission => assert!(results.iter().all(Result::is_ok), "{results:?}"),
+        _ = tokio::time::timeout(Duration::from_secs(10), overtake) => panic!("the batch was not hedged"),
+    }
+}
+
 #[tokio::test]
 async fn a_failing_node_is_tried_once_and_used_again_when_it_is_ready() {
     for failure in [Behavior::Refuse(ErrorCode::Stale), Behavior::Hang] {

@@ -1,8 +1,9 @@
 //! How slow the network is at present, and the timeouts that follow from that.
 //!
-//! A validator pings its peers in a rotation by stake, and each answer passes through both
+//! A validator pings its peers in a rotation by stake, and each pong passes through both
 //! replicas' mailboxes. The estimates are medians of the last pings. Many small validators can get
 //! most of those, so a median counts only as far as more than 1/3 of stake or this node confirms it.
+//! A quorum may also need validators that are much slower than the median, such as those behind a relay.
 //! No timeout depends on the leader, except for an allowance for the bytes that this node has stored.
 
 use std::cmp::Reverse;
@@ -14,7 +15,7 @@ use handoff_types::{Threshold, ValidatorIndex, ValidatorSet, compute_transfer_ti
 use crate::health::{PeerHealth, is_within};
 use crate::{RoundTrips, TuningProfile};
 
-/// Validators with a tenth of the stake can raise `distant_round_trip` to this, by delaying their answers.
+/// Validators with a tenth of the stake can raise `distant_round_trip` to this, by delaying their pongs.
 const MAX_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(400);
 
 /// The network counts as congested from this `late_pong_count`, which stops at twice as much.
@@ -28,9 +29,12 @@ const NEAR_ROUND_TRIP_DIVISOR: u32 = 5;
 /// at twice that limit, since the role itself raises its delay.
 const SLOW_MARGIN: Duration = Duration::from_millis(3);
 
+/// Blocks have this mean size from about 40,000 transfers/s.
+const MIN_LOADED_BLOCK_BYTES: usize = 512 << 10;
+
 #[derive(Clone, Copy, Default)]
 struct Delays {
-    /// The time that a ping and its answer took beyond the connection's round trip.
+    /// The time that a ping and its pong took beyond the connection's round trip.
     queue: Duration,
     /// The time that the peer's votes wait for its disk and its signer.
     sync: Duration,
@@ -53,10 +57,16 @@ fn find_confirmed_delay(
     confirmed.unwrap_or_default().0
 }
 
-/// Returns the announced vote delay above which a validator is slow.
-pub(crate) fn compute_max_vote_delay(validators: &ValidatorSet, health: &PeerHealth) -> Duration {
+/// Returns the median by stake of the announced vote delays.
+pub(crate) fn find_median_vote_delay(validators: &ValidatorSet, health: &PeerHealth) -> Duration {
     let half_stake = validators.get_required_stake(Threshold::OneHalf);
-    2 * find_confirmed_delay(validators, half_stake, |index| health[index].vote_delay) + SLOW_MARGIN
+    find_confirmed_delay(validators, half_stake, |index| health[index].vote_delay)
+}
+
+/// Returns the announced vote delay above which a validator is slow. None is slow until most of the
+/// stake has announced a delay.
+pub(crate) fn compute_max_vote_delay(median_vote_delay: Duration) -> Duration {
+    if median_vote_delay.is_zero() { Duration::MAX } else { 2 * median_vote_delay + SLOW_MARGIN }
 }
 
 #[derive(Clone)]
@@ -90,6 +100,10 @@ pub(crate) struct NetworkCondition {
     confirmed: Delays,
     /// The sync time of the slowest connected validator that a quorum needs.
     quorum_sync: Duration,
+    /// The highest queue delay that more than 1/3 of stake has shown, so that no quorum avoids it.
+    quorum_queue: Duration,
+    /// The part of `quorum_queue` that the last pings still show, beyond the processing margin.
+    excess_quorum_queue: Duration,
     /// A decaying maximum of how late this node has woken. It shows a shortage before any ping does.
     pub own_delay: Duration,
     pub ping_count: u64,
@@ -113,13 +127,15 @@ impl NetworkCondition {
             initial_report: Delays::default(),
             confirmed: Delays { queue: Duration::MAX, sync: Duration::MAX },
             quorum_sync: Duration::ZERO,
+            quorum_queue: Duration::ZERO,
+            excess_quorum_queue: Duration::ZERO,
             own_delay: Duration::ZERO,
             ping_count: 0,
             late_pong_count: 0,
         }
     }
 
-    /// Returns the estimates for the next epoch, which gets no answers to this epoch's pings.
+    /// Returns the estimates for the next epoch, which gets no pongs to this epoch's pings.
     pub fn carry_over(&self, tuning: TuningProfile) -> Self {
         let samples = vec![Sample::Complete(self.median); tuning.ping_sample_count].into();
         Self {
@@ -139,10 +155,10 @@ impl NetworkCondition {
                 select_delay(self.reports.get(&index).unwrap_or(&self.initial_report))
             })
         };
-        self.confirmed = Delays {
-            queue: find_confirmed(|delays| delays.queue).max(self.own_delay),
-            sync: find_confirmed(|delays| delays.sync).max(own_sync),
-        };
+        let (queue, sync) =
+            (find_confirmed(|delays| delays.queue), find_confirmed(|delays| delays.sync));
+        self.quorum_queue = queue;
+        self.confirmed = Delays { queue: queue.max(self.own_delay), sync: sync.max(own_sync) };
     }
 
     /// Updates the estimates that depend on every connection.
@@ -156,7 +172,7 @@ impl NetworkCondition {
         let round_trips: Vec<_> = indices.map(get_round_trip).collect();
         let get_round_trip = |index: ValidatorIndex| round_trips[usize::from(index)];
         self.update_quorum_sync(validators, (health, &get_round_trip), now);
-        self.max_vote_delay = compute_max_vote_delay(validators, health);
+        self.max_vote_delay = compute_max_vote_delay(find_median_vote_delay(validators, health));
         let distant_stake = validators.get_total_stake() / 10 + 1;
         let get_delay = |index| get_round_trip(index).unwrap_or_default();
         self.distant_round_trip =
@@ -164,7 +180,7 @@ impl NetworkCondition {
     }
 
     /// A validator that is disconnected or has long been unable to sign counts as slower than any.
-    /// Another without a recent answer counts as fast, so a shortage does not linger in a large set.
+    /// Another without a recent pong counts as fast, so a shortage does not linger in a large set.
     fn update_quorum_sync(
         &mut self,
         validators: &ValidatorSet,
@@ -173,7 +189,7 @@ impl NetworkCondition {
     ) {
         let get_sync = |index| match &health[index] {
             peer if get_round_trip(index).is_none() || peer.is_silent(now) => Duration::MAX,
-            peer if is_within(peer.answered_at, self.tuning.term_duration, now) => peer.sync_delay,
+            peer if is_within(peer.last_pong_at, self.tuning.term_duration, now) => peer.sync_delay,
             _ => Duration::ZERO,
         };
         // No quorum remains without this much stake, which may be exactly 1/3.
@@ -190,7 +206,7 @@ impl NetworkCondition {
         self.median.sync.max(self.quorum_sync)
     }
 
-    /// Records the ping with id `ping_count`. An idle `peer` would answer it at `expected_at`.
+    /// Records the ping with id `ping_count`. An idle `peer` would respond to it at `expected_at`.
     pub fn record_ping(&mut self, peer: ValidatorIndex, expected_at: Duration, now: Duration) {
         let get_delays = |sample: &Sample| match *sample {
             Sample::Complete(delays) => delays,
@@ -210,6 +226,12 @@ impl NetworkCondition {
         let sync = delays.select_nth_unstable_by_key(middle, |delays| delays.sync).1.sync;
         self.median =
             Delays { queue: queue.min(self.confirmed.queue), sync: sync.min(self.confirmed.sync) };
+        // A large set's reports outlast a shortage, so the slowest fifth of the pings must confirm them.
+        let upper_index = delays.len() * 4 / 5;
+        let upper_queue =
+            delays.select_nth_unstable_by_key(upper_index, |delays| delays.queue).1.queue;
+        self.excess_quorum_queue =
+            upper_queue.min(self.quorum_queue).saturating_sub(self.tuning.processing_margin);
         self.own_delay = self.own_delay * 3 / 4;
         self.samples.pop_front();
         self.samples.push_back(Sample::Pending { id: self.ping_count, peer, expected_at });
@@ -240,7 +262,7 @@ impl NetworkCondition {
 
     /// Records the queue delay of a pong from another validator.
     pub fn record_queue_delay(&mut self, delay: Duration) {
-        self.late_pong_count = match delay > self.tuning.takeover_margin / 4 {
+        self.late_pong_count = match delay > self.tuning.max_wake_delay / 4 {
             true => (self.late_pong_count + 1).min(2 * CONGESTED_PONG_COUNT),
             false => self.late_pong_count.saturating_sub(1),
         };
@@ -266,6 +288,15 @@ impl NetworkCondition {
         self.slowdown = (self.slowdown * step).clamp(1.0, max_slowdown.into());
     }
 
+    /// Returns the vote delay above which a validator declines a term. Under load, leading takes half as
+    /// much CPU time again as following, so about the slowest quarter of the hosts could not keep up.
+    pub fn get_max_leader_vote_delay(&self) -> Duration {
+        match self.block_bytes >= MIN_LOADED_BLOCK_BYTES {
+            true => self.max_vote_delay / 3 * 2,
+            false => self.max_vote_delay,
+        }
+    }
+
     pub fn get_queue_delay(&self) -> Duration {
         self.median.queue
     }
@@ -278,7 +309,7 @@ impl NetworkCondition {
     /// Returns what the present shortage of CPU time, disk or bandwidth may add to one vote phase.
     /// A quorum waits for validators that are slower than the median, hence the factors.
     pub fn get_load_allowance(&self) -> Duration {
-        4 * self.get_wake_delay() + 2 * self.get_sync_delay()
+        4 * self.get_wake_delay().max(self.excess_quorum_queue) + 2 * self.get_sync_delay()
     }
 
     /// Returns how long one stage of a commit may take beyond its message delays.
@@ -310,11 +341,17 @@ impl NetworkCondition {
         self.get_commit_timeout() / 2
     }
 
-    /// Returns how long a commit of empty blocks may take. The quorum that votes may be twice as
-    /// distant as the measured one, or as distant as nearly all of the stake.
+    /// Returns what a commit may take beyond its usual round trips. The quorum that votes may be twice
+    /// as distant as the measured one, or as distant as nearly all of the stake.
+    pub fn get_distance_allowance(&self) -> Duration {
+        2 * (self.distant_round_trip.max(2 * self.commit_round_trip) - self.commit_round_trip)
+    }
+
+    /// Returns how long a commit of empty blocks may take.
     pub fn get_commit_timeout(&self) -> Duration {
-        let round_trip = self.distant_round_trip.max(2 * self.commit_round_trip);
-        self.tuning.processing_margin + 2 * round_trip + 2 * self.get_load_allowance()
+        self.tuning.processing_margin
+            + 2 * (self.commit_round_trip + self.get_load_allowance())
+            + self.get_distance_allowance()
     }
 }
 
@@ -324,7 +361,7 @@ mod tests {
 
     use super::{Duration, NetworkCondition, TuningProfile};
 
-    /// Pings three equal peers for two seconds. Peer `index` answers after `delays_ms[index]`.
+    /// Pings three equal peers for two seconds. Peer `index` responds after `delays_ms[index]`.
     fn measure_allowance(condition: &mut NetworkCondition, delays_ms: [Option<u64>; 3]) -> u128 {
         for _ in 0..20 {
             condition.ping_count += 1;
@@ -348,6 +385,17 @@ mod tests {
             ([Some(1), Some(90), Some(90)], 540),
             ([Some(1), Some(1), Some(1)], 6),
         ] {
+            assert_eq!(measure_allowance(&mut condition, delays_ms), expected_ms, "{delays_ms:?}");
+        }
+    }
+
+    #[test]
+    fn a_third_of_the_stake_extends_the_timeouts_while_its_pongs_exceed_the_margin() {
+        let tuning = TuningProfile::new(&Parameters::default(), 3, false);
+        let mut condition = NetworkCondition::new(tuning);
+        condition.quorum_queue = Duration::from_millis(750);
+        for (delay_ms, expected_ms) in [(200, 6), (400, 602), (2000, 2002), (1, 6)] {
+            let delays_ms = [Some(1), Some(1), Some(delay_ms)];
             assert_eq!(measure_allowance(&mut condition, delays_ms), expected_ms, "{delays_ms:?}");
         }
     }

@@ -18,11 +18,13 @@ pub(crate) struct PeerRecord {
     /// The validator took part in consensus, by a message or by a signature in a sum.
     pub active_at: Option<Duration>,
     /// The validator responded to a ping, and was able to lead.
-    pub answered_at: Option<Duration>,
+    pub last_pong_at: Option<Duration>,
+    /// The validator's last pong said that it is not available to lead.
+    pub declined_at: Option<Duration>,
     /// When the validator's budget of presence requests to this node is full again.
     pub presence_refilled_at: Duration,
     /// The time of the first ping since it last responded that it can sign, and the number of those pings.
-    pub unanswered_pings: Option<(Duration, u8)>,
+    pub outstanding_pings: Option<(Duration, u8)>,
     /// This node replaced it as an aggregator.
     pub failed_at: Option<Duration>,
     /// The validator complained to this node, or sent it a vote past its aggregators.
@@ -31,6 +33,8 @@ pub(crate) struct PeerRecord {
     pub vote_delay: Duration,
     /// The sync time in the validator's last pong to a sampled ping. The next epoch inherits it.
     pub sync_delay: Duration,
+    /// The next set lacks it, or will lack it unless a further stake change commits.
+    pub is_leaving: bool,
     /// A leader ended a term early for it.
     pub abstained_at: Option<Duration>,
     /// The validator has sent an invalid certificate or relayed proposal, so this node does not depend on it.
@@ -51,22 +55,22 @@ impl PeerRecord {
     }
 
     pub fn record_ping(&mut self, now: Duration) {
-        let (_, count) = self.unanswered_pings.get_or_insert((now, 0));
+        let (_, count) = self.outstanding_pings.get_or_insert((now, 0));
         *count = count.saturating_add(1);
     }
 
     pub fn has_overdue_ping(&self, now: Duration) -> bool {
-        self.unanswered_pings.is_some_and(|(since, _)| now >= since + PING_TIMEOUT)
+        self.outstanding_pings.is_some_and(|(since, _)| now >= since + PING_TIMEOUT)
     }
 
     /// Whether it has recently shown that it runs, and has not since failed to say that it can sign.
     pub fn is_responding(&self, now: Duration) -> bool {
-        is_within(self.active_at.max(self.answered_at), PING_TIMEOUT, now)
+        is_within(self.active_at.max(self.last_pong_at), PING_TIMEOUT, now)
             && !self.has_overdue_ping(now)
     }
 
     pub fn is_silent(&self, now: Duration) -> bool {
-        (self.unanswered_pings).is_some_and(|(since, count)| {
+        (self.outstanding_pings).is_some_and(|(since, count)| {
             count >= SILENT_PING_COUNT && now >= since + SILENCE_TIMEOUT
         })
     }

@@ -38,8 +38,11 @@ pub struct TuningProfile {
     pub max_slowdown: u32,
     /// A commit is late if it takes this much longer than its message delays and syncs.
     pub slowdown_margin: Duration,
-    /// A standby takes over once a proposal is this much later than its leader announced.
+    /// A standby takes over once a proposal is this much later than its leader announced. On shared
+    /// two-core hosts, a running leader was 3/4 of it late in one block of 2,000.
     pub takeover_margin: Duration,
+    /// A node that wakes later than this cannot tell a silent leader from a busy one.
+    pub max_wake_delay: Duration,
     /// A leader resigns once its own delay exceeds twice that of the previous leader by this much.
     pub max_leader_delay: Duration,
     /// One stage of a commit may take this much longer than its message delays.
@@ -117,7 +120,8 @@ impl TuningProfile {
             idle_interval: block_interval.max(min_timeout * 2 / 5).min(MAX_BLOCK_INTERVAL),
             max_slowdown: 4,
             slowdown_margin: stage_margin.max(4 * block_interval),
-            takeover_margin: processing_margin * 6 / 25,
+            takeover_margin: processing_margin * 4 / 25,
+            max_wake_delay: processing_margin * 6 / 25,
             // On shared cores, no other leader would be faster.
             max_leader_delay: if has_shared_cores {
                 Duration::MAX
@@ -150,7 +154,7 @@ impl TuningProfile {
         if has_shared_cores {
             // A commit occupies every core, so the DKG runs only in the rest of the interval.
             profile.slowdown_margin = block_interval * 4 / 5;
-            profile.takeover_margin = stage_margin;
+            (profile.takeover_margin, profile.max_wake_delay) = (stage_margin, stage_margin);
             // Round trips measure only waits for a core, and aggregators add pairings but no core.
             (profile.max_near_round_trip, profile.max_direct_voters) = (Duration::MAX, 256);
             profile.first_voters_percent = 75;

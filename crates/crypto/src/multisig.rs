@@ -69,7 +69,9 @@ impl ConsensusSecretKey {
     }
 
     pub fn sign(&self, message: &[u8]) -> ConsensusSignature {
-        ConsensusSignature((hash_message(message) * *self.secret).to_affine().serialize())
+        ConsensusSignature(
+            hash_message(message).multiply_secret(&self.secret).to_affine().serialize(),
+        )
     }
 
     /// Proves possession of this key. `context` names the chain and the owner.
@@ -213,7 +215,7 @@ impl std::fmt::Debug for ConsensusKeyTable {
 fn verify_terms(terms: &[(G1, G2Affine)], signature: &ConsensusSignature) -> Result<()> {
     let signature = G1::from(signature.decode()?);
     require(
-        signature.is_in_subgroup() && check_pairing_equation(signature, terms),
+        signature.check_subgroup() && check_pairing_equation(signature, terms),
         CryptoError::InvalidSignature,
     )
 }

@@ -39,7 +39,8 @@ pub struct DevnetArguments {
     /// Transfers per second.
     #[arg(long, default_value_t = 200)]
     pub rate: u32,
-    /// The number of joins, of leaves and of stake changes in each epoch.
+    /// The number of joins, of leaves and of stake changes in each epoch. From a sixth of
+    /// --validators on, the chain has no stake limits.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(0..=1000))]
     pub churn: u16,
     /// The number of validators whose keys are in a remote signer. They stay in the set.
@@ -88,7 +89,7 @@ fn prepare_directory(directory: &Path) -> Result<File> {
     std::fs::create_dir_all(directory)?;
     let names = [MANIFEST_FILE, GENESIS_FILE, BALANCES_FILE, OWNER_KEY_FILE, NODES_DIRECTORY];
     let old_paths: Vec<_> =
-        names.map(|name| directory.join(name)).into_iter().filter(|p| p.exists()).collect();
+        names.map(|name| directory.join(name)).into_iter().filter(|path| path.exists()).collect();
     let lock_path = directory.join(LOCK_FILE);
     if let Some(path) = old_paths.first().filter(|_| !lock_path.exists()) {
         bail!("{} exists and was not written by a devnet", path.display());
@@ -306,8 +307,10 @@ impl Progress<'_> {
                     .as_ref()
                     .is_some_and(|response| !response.outcome.is_rejection())
         });
-        let latency =
-            Percentiles::compute(committed.map(|s| s.finished_us.saturating_sub(s.scheduled_us)));
+        let latency = Percentiles::compute(
+            committed
+                .map(|submission| submission.finished_us.saturating_sub(submission.scheduled_us)),
+        );
         self.state.committed_count += latency.count;
         let message = match latency.p50_ms.zip(latency.p99_ms) {
             Some((p50_ms, p99_ms)) => format!(

@@ -1,6 +1,6 @@
 //! Open-loop load: Poisson arrivals of signed transfers between Zipf-distributed accounts.
 //!
-//! Arrival times never depend on answers. Past the limit of transfers in flight an arrival is sent
+//! Arrival times never depend on responses. Past the limit of transfers in flight an arrival is sent
 //! late, and its latency still counts from its scheduled time. One that would leave with less than
 //! half of its validity is recorded as unacknowledged instead, so that a backlog always drains.
 
@@ -56,7 +56,7 @@ pub struct LoadSettings {
     pub batch_size: usize,
     /// From a transfer's arrival to its expiry. The default is the SDK's.
     pub expiry_ms: Option<u32>,
-    /// If `false`, a transfer that its first node answers with `overloaded` is not sent again.
+    /// If `false`, a transfer that its first node refuses as `overloaded` is not sent again.
     pub retry_overloaded: bool,
     #[serde(rename = "burst")]
     pub bursts: Vec<Burst>,
@@ -159,7 +159,7 @@ struct RateChange {
 
 pub struct Load {
     network: Arc<Network>,
-    /// Its rates are those of this share.
+    /// The rates are those of this share.
     settings: LoadSettings,
     share_index: u16,
     senders: Zipf<f64>,
@@ -376,7 +376,7 @@ impl Load {
         resubmit(1).await;
     }
 
-    /// Offers load until `stop` and every burst have ended, then waits for every answer. Bursts
+    /// Offers load until `stop` and every burst have ended, then waits for every response. Bursts
     /// count epochs from `first_epoch`. Returns the interval in which load was offered.
     pub async fn run_load(
         self: &Arc<Self>,

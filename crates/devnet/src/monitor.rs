@@ -67,7 +67,8 @@ fn record_status(network: &Network, status: &Status) {
     let mut leader = network.leader.lock();
     if (epoch, status.round) >= (leader.0, leader.1) {
         let mut changes = network.leader_changes.lock();
-        let new_leader = status.leader.filter(|new| changes.last().is_none_or(|c| c.1 != *new));
+        let new_leader =
+            status.leader.filter(|new| changes.last().is_none_or(|change| change.1 != *new));
         changes.extend(new_leader.map(|account| (time_us, account)));
         *leader = (epoch, status.round, status.leader);
     }

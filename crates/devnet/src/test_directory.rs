@@ -1,4 +1,9 @@
 //! The temporary directory of a test that starts nodes.
+//!
+//! A failed test shows the last 200 lines of each log in it. Such a test takes its addresses from a
+//! `PortAllocator`, which it keeps while they are in use, and a mock server binds port 0. It waits
+//! for conditions with timeouts far above the expected time, and sleeps only for the duration of a
+//! fault.
 
 use std::io;
 use std::path::Path;

@@ -9,8 +9,12 @@ use handoff_types::encode;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use zstd::bulk::Decompressor;
 
+use crate::transfer_matcher::compress_transfers;
+
 /// A shorter encoding fits a few packets, and shrinks by under a fifth.
 const MIN_COMPRESSED_BYTES: usize = 4 << 10;
+/// In a shorter payload, zstd's own search finds about as many matches.
+const MIN_MATCHED_BYTES: usize = 256 << 10;
 /// This bounds the work that a byte from a peer can cause. Signatures keep transfers below it.
 const MAX_RATIO: usize = 4;
 /// Higher levels gain little on signatures and keys.
@@ -22,7 +26,12 @@ thread_local! {
 }
 
 pub fn compress_payload(payload: &[u8]) -> Vec<u8> {
-    zstd::bulk::compress(payload, LEVEL).expect("the output buffer has capacity for any input")
+    let frame = (payload.len() >= MIN_MATCHED_BYTES).then(|| compress_transfers(payload));
+    frame.flatten().unwrap_or_else(|| compress_bytes(payload))
+}
+
+fn compress_bytes(bytes: &[u8]) -> Vec<u8> {
+    zstd::bulk::compress(bytes, LEVEL).expect("the output buffer has capacity for any input")
 }
 
 /// Fails if `compressed` is malformed or holds more than [`MAX_PAYLOAD_BYTES`].
@@ -49,7 +58,7 @@ impl<T: BorshSerialize> BorshSerialize for Compressible<T> {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let bytes = encode(&self.0);
         let compressed = (bytes.len() >= MIN_COMPRESSED_BYTES)
-            .then(|| compress_payload(&bytes))
+            .then(|| compress_bytes(&bytes))
             .filter(|compressed| {
                 (compressed.len()..=compute_max_expansion(compressed)).contains(&bytes.len())
             });

@@ -11,7 +11,7 @@ use reed_solomon_simd::engine::{
 };
 use reed_solomon_simd::rate::{HighRateDecoder, RateDecoder};
 
-/// It is valid only for [`HighRateDecoder`], whose erasures all precede `truncated_size`.
+/// This engine is valid only for [`HighRateDecoder`], whose erasures all precede `truncated_size`.
 struct FewShardsEngine(DefaultEngine);
 
 impl Engine for FewShardsEngine {

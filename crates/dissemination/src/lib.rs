@@ -14,6 +14,7 @@ mod fetcher;
 mod layout;
 mod localities;
 mod plan;
+mod transfer_matcher;
 
 pub use assembler::{Assembler, Event};
 pub use compression::{Compressible, compress_payload, decompress_payload};

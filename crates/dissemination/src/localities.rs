@@ -80,10 +80,13 @@ impl Localities {
         self.vote_delays[0] = sample;
         let mut delays = self.vote_delays;
         let median = *delays.select_nth_unstable(DELAY_SAMPLE_COUNT / 2).1;
-        if median.abs_diff(self.announced_delay)
-            > median.min(self.announced_delay) / 2 + DELAY_MARGIN
+        // Zero means that the delay is unknown, and an announcement has whole milliseconds.
+        let is_first = self.announced_delay.is_zero() && !median.is_zero();
+        if is_first
+            || median.abs_diff(self.announced_delay)
+                > median.min(self.announced_delay) / 2 + DELAY_MARGIN
         {
-            self.announced_delay = median;
+            self.announced_delay = median.max(Duration::from_millis(1));
             self.informed_at.clear();
         }
         self.announced_delay
@@ -185,14 +188,17 @@ mod tests {
     }
 
     #[test]
-    fn only_a_lasting_and_large_change_of_the_vote_delay_is_announced() {
+    fn the_first_vote_delay_and_only_lasting_and_large_changes_are_announced() {
         let (mut localities, peers) = (Localities::default(), [build_key(1)]);
         update_anchor(&mut localities, 1, &peers, 0);
         let announced_ms = [2, 3, 90, 90, 90, 2, 40, 45, 50, 55].map(|sample_ms| {
             let delay = localities.update_vote_delay(Duration::from_millis(sample_ms));
             update_anchor(&mut localities, 1, &peers, 0).1.first().map(|_| delay.as_millis())
         });
-        assert_eq!(announced_ms, [None, None, None, None, None, None, Some(40), None, None, None]);
+        assert_eq!(
+            announced_ms,
+            [None, None, None, Some(2), None, None, Some(40), None, None, None]
+        );
     }
 
     #[test]

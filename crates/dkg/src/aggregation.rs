@@ -21,8 +21,9 @@ use tracing::{debug, warn};
 use crate::attestation::Attester;
 use crate::context::Context;
 use crate::dealing::Dealer;
+use crate::gate::GateStep;
 use crate::proposal::Proposal;
-use crate::schedule::{Backoff, double, get_aggregator_delay, get_sum_delay, is_small};
+use crate::schedule::{ResendTimer, double, get_aggregator_delay, get_sum_delay, is_small};
 use crate::session::Session;
 use crate::{Message, Progress};
 
@@ -40,7 +41,7 @@ pub(crate) struct Aggregation {
     first_dealer_count: usize,
     /// Single dealings count from this many of the largest dealers.
     dealer_limit: usize,
-    request_backoff: Backoff,
+    request_timer: ResendTimer,
     /// When the first request is sent early, because the dealings have stopped arriving.
     early_request_at: Option<Duration>,
     /// The parts of the required stake that were held when a request was last postponed.
@@ -49,6 +50,8 @@ pub(crate) struct Aggregation {
     small_stake: u128,
     /// When the held dealings, which reach the threshold, are summed.
     sum_at: Option<Duration>,
+    /// Whether the sum is valid. The dealings that arrived during its verification are then not decoded.
+    has_sum: bool,
     pub proposal: Option<Proposal>,
 }
 
@@ -62,11 +65,12 @@ impl Aggregation {
             aggregator: Aggregator::new(&session.dkg_session),
             first_dealer_count,
             dealer_limit: first_dealer_count.min(session.direct_count),
-            request_backoff: Backoff { deadline, attempt_count: 0 },
+            request_timer: ResendTimer { deadline, attempt_count: 0 },
             early_request_at: None,
             postponed_parts: 0,
             small_stake: dealers.sum_stake(small),
             sum_at: None,
+            has_sum: false,
             proposal: None,
         }
     }
@@ -116,6 +120,7 @@ impl Aggregation {
     fn is_collecting(&self, session: &Session, context: &Context) -> bool {
         let own_index = context.find_own_index(&session.key_session.dealers);
         self.proposal.is_none()
+            && !self.has_sum
             && own_index.is_some_and(|index| session.may_aggregate(index, context))
     }
 
@@ -126,9 +131,9 @@ impl Aggregation {
         if held_parts > self.postponed_parts {
             self.postponed_parts = held_parts;
             let deadline = context.now + context.local.step_timeout / 2;
-            self.request_backoff.deadline = self.request_backoff.deadline.max(deadline);
+            self.request_timer.deadline = self.request_timer.deadline.max(deadline);
         }
-        if self.request_backoff.attempt_count == 0
+        if self.request_timer.attempt_count == 0
             && self.can_silent_dealers_be_faulty(session, context)
         {
             self.early_request_at = Some(context.now + context.get_quiet_period());
@@ -204,7 +209,7 @@ impl Aggregation {
         }
         if !self.aggregator.has_required_stake() {
             // The time that its own dealing takes tells this node whether the others are late.
-            if context.has_expired(self.request_backoff.deadline)
+            if context.has_expired(self.request_timer.deadline)
                 && dealer.create_dealing(session, context)
             {
                 return true;
@@ -224,9 +229,13 @@ impl Aggregation {
     fn sum_dealings(&mut self, session: &Session, attester: &mut Attester, context: &mut Context) {
         let (epoch, dealer_count) =
             (session.key_session.epoch.0, self.aggregator.get_dealers().len());
-        debug!(epoch, dealer_count, "received enough dealings");
+        debug!(epoch, dealer_count, "summing the dealings");
+        context.record_step(GateStep::DealingsReceived);
         match self.aggregator.finish(&mut context.local.randomness) {
-            Ok(verified) => attester.add_verified(verified),
+            Ok(verified) => {
+                self.has_sum = true;
+                attester.add_verified(verified);
+            }
             Err(CryptoError::InvalidDealings { dealers }) if !dealers.is_empty() => {
                 session.exclude_dealers(&dealers, context);
                 self.early_request_at = Some(context.now);
@@ -240,10 +249,10 @@ impl Aggregation {
 
     fn request_dealings(&mut self, session: &Session, context: &mut Context) {
         if self.early_request_at.take_if(|at| context.now >= *at).is_some() {
-            self.request_backoff.deadline = Duration::ZERO;
+            self.request_timer.deadline = Duration::ZERO;
         }
         let interval = context.local.step_timeout;
-        let Some(attempt) = self.request_backoff.start_attempt(context, interval) else {
+        let Some(attempt) = self.request_timer.start_attempt(context, interval) else {
             return;
         };
         let dealers = &session.key_session.dealers;

@@ -14,7 +14,8 @@ use handoff_types::{Hash, Peer, PublicKey, Threshold, ValidatorIndex, planted_bu
 use tracing::{debug, error};
 
 use crate::context::Context;
-use crate::schedule::{Backoff, GATE_FANOUT, MAX_READY_AGE};
+use crate::gate::GateStep;
+use crate::schedule::{GATE_FANOUT, MAX_READY_AGE, ResendTimer};
 use crate::session::Session;
 use crate::{DkgStatus, Message};
 
@@ -37,7 +38,7 @@ struct Candidate {
 #[derive(Default)]
 struct Inbox {
     pending: Option<(Hash, Transcript)>,
-    backoff: Backoff,
+    resend_timer: ResendTimer,
 }
 
 #[derive(Default)]
@@ -128,6 +129,7 @@ impl Attester {
         transcript: Transcript,
         context: &mut Context,
     ) {
+        context.record_step(GateStep::CandidateReceived);
         let hash = transcript.get_hash();
         if !self.respond_to_candidate(session, aggregator, hash, context) {
             let sender = session.key_session.dealers[aggregator].keys.identity_key;
@@ -142,13 +144,14 @@ impl Attester {
         peer: &Peer,
         aggregator: ValidatorIndex,
         transcript: Transcript,
-        context: &Context,
+        context: &mut Context,
     ) {
         let is_own_relay = |sender: &&PublicKey| {
             let mut identities = context.local.keyring.iter_identities();
             identities.any(|identity| session.verifier_tree.is_relay(sender, &identity, context))
         };
         let Some(&relay) = peer.get_identities().iter().find(is_own_relay) else { return };
+        context.record_step(GateStep::CandidateReceived);
         let hash = transcript.get_hash();
         let is_known = self.candidates.iter().any(|candidate| candidate.hash == hash)
             || self.is_pending(session, aggregator, hash);
@@ -229,6 +232,7 @@ impl Attester {
             let session_id = session.get_id();
             let message = Message::Attestation { session_id, transcript_hash: hash, signature };
             send_response(session, aggregator, is_new, message, context);
+            context.record_step(GateStep::Attested);
         }
         true
     }
@@ -267,7 +271,7 @@ impl Attester {
                     slot.awaited_hash = None;
                     continue;
                 };
-                debug!(epoch = session.key_session.epoch.0, "signed ready");
+                context.record_step(GateStep::ReadySent);
                 candidate.readiness = Some((signature, context.now));
                 let is_supported = |version: &_| {
                     context.local.versions.contains(*version)
@@ -306,7 +310,7 @@ impl Attester {
             self.inboxes.iter_mut().take_while(|((position, _), _)| *position <= position_limit);
         let next = inboxes.find_map(|(key, inbox)| {
             inbox.pending.as_ref()?;
-            inbox.backoff.start_attempt(context, 2 * step_timeout)?;
+            inbox.resend_timer.start_attempt(context, 2 * step_timeout)?;
             Some((*key, inbox.pending.take()?))
         });
         let Some(((position, sender), (hash, transcript))) = next else { return false };
@@ -318,6 +322,7 @@ impl Attester {
         match session.dkg_session.verify_transcript(&transcript, &mut context.local.randomness) {
             Ok(verified) => {
                 debug!(epoch, aggregator, "verified a candidate");
+                context.record_step(GateStep::CandidateVerified);
                 self.first_received_at.get_or_insert(now);
                 self.earliest_position = Some(position);
                 self.add_verified(verified);

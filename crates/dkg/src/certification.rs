@@ -17,6 +17,7 @@ use tracing::debug;
 use crate::attestation::Attester;
 use crate::confirmation::{Confirmations, Verdict};
 use crate::context::Context;
+use crate::gate::GateStep;
 use crate::schedule::{GATE_FANOUT, MAX_READY_AGE, PendingCommand};
 use crate::session::Session;
 use crate::signatures::SignaturePool;
@@ -52,6 +53,7 @@ impl CandidateSignatures {
             };
         let (epoch, is_activating) = (session.key_session.epoch.0, confirmations.is_some());
         debug!(epoch, is_activating, "certified a transcript");
+        context.record_step(GateStep::TranscriptCertified);
         let (session_id, transcript) = (session.get_id(), Arc::new(transcript.clone()));
         let certified =
             CertifiedTranscript { session_id, transcript, attestations: attestations.clone() };

@@ -9,16 +9,16 @@ use std::time::Duration;
 
 use handoff_crypto::hash_parts;
 use handoff_types::{
-    Checkpoint, EpochKey, EpochState, Hash, Height, Peer, PublicKey, SignedCheckpoint,
+    Checkpoint, Epoch, EpochKey, EpochState, Hash, Height, Peer, PublicKey, SignedCheckpoint,
     ValidatorIndex,
 };
-use tracing::debug;
 
 use crate::context::Context;
+use crate::gate::GateStep;
 use crate::key::CommittedKey;
 use crate::partials::PartialPool;
 use crate::schedule::{
-    Backoff, GATE_FANOUT, double, is_small, order_collectors, order_gate_collectors,
+    GATE_FANOUT, ResendTimer, double, is_small, order_collectors, order_gate_collectors,
 };
 use crate::{Event, Message};
 
@@ -29,14 +29,18 @@ const SMALL_SENDER_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Committed checkpoints, oldest first. It outlives epochs, because the view may lag behind it.
 #[derive(Default)]
-pub(crate) struct CheckpointQueue(VecDeque<Checkpoint>);
+pub(crate) struct CheckpointQueue {
+    checkpoints: VecDeque<Checkpoint>,
+    /// The newest epoch of which this node computes a checkpoint.
+    pub expected_epoch: Option<Epoch>,
+}
 
 impl CheckpointQueue {
     pub fn push(&mut self, checkpoint: Checkpoint) {
-        if self.0.len() == MAX_QUEUED_CHECKPOINTS {
-            self.0.pop_front();
+        if self.checkpoints.len() == MAX_QUEUED_CHECKPOINTS {
+            self.checkpoints.pop_front();
         }
-        self.0.push_back(checkpoint);
+        self.checkpoints.push_back(checkpoint);
     }
 }
 
@@ -46,7 +50,7 @@ struct Unsigned {
     /// `checkpoint` is `None` until the epoch's first local checkpoint.
     checkpoint: Option<Checkpoint>,
     part: Option<Message>,
-    backoff: Backoff,
+    resend_timer: ResendTimer,
 }
 
 pub(crate) struct Checkpoints {
@@ -67,14 +71,19 @@ pub(crate) struct Checkpoints {
 impl Checkpoints {
     pub fn new(view: &EpochState, context: &Context) -> Self {
         // A node that starts between two checkpoints asks a peer for the last one.
-        let backoff =
-            Backoff { deadline: context.now + context.local.step_timeout, attempt_count: 1 };
+        let resend_timer =
+            ResendTimer { deadline: context.now + context.local.step_timeout, attempt_count: 1 };
         let order = order_gate_collectors(view, view.session.session_id);
         Self {
             epoch_key: view.get_key(),
             gate_collectors: context.select_reachable(view.get_validators(), order, GATE_FANOUT),
             signed: None,
-            unsigned: Some(Unsigned { height: Height(0), checkpoint: None, part: None, backoff }),
+            unsigned: Some(Unsigned {
+                height: Height(0),
+                checkpoint: None,
+                part: None,
+                resend_timer,
+            }),
             transmission_count: 0,
             parts: PartialPool::default(),
             unverified: BTreeMap::new(),
@@ -84,7 +93,7 @@ impl Checkpoints {
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
-        self.unsigned.as_ref().map(|unsigned| unsigned.backoff.deadline)
+        self.unsigned.as_ref().map(|unsigned| unsigned.resend_timer.deadline)
     }
 
     /// Whether the transcript's verification must not be deferred any longer, because this node
@@ -95,6 +104,13 @@ impl Checkpoints {
 
     pub fn has_signed(&self) -> bool {
         self.signed.is_some()
+    }
+
+    /// Whether this node is still computing its first checkpoint of the epoch, and knows no signed one.
+    pub fn is_first_part_pending(&self, queue: &CheckpointQueue) -> bool {
+        queue.expected_epoch == Some(self.epoch_key.epoch)
+            && !self.has_signed()
+            && self.unsigned.as_ref().is_some_and(|unsigned| unsigned.checkpoint.is_none())
     }
 
     /// The lowest height at which a signed checkpoint is new.
@@ -172,7 +188,7 @@ impl Checkpoints {
         }
         let can_sign = key.get_deferral(context.now).is_none();
         let checkpoint =
-            queue.0.pop_front_if(|first| can_sign && first.epoch <= self.epoch_key.epoch);
+            queue.checkpoints.pop_front_if(|first| can_sign && first.epoch <= self.epoch_key.epoch);
         let has_work = checkpoint.is_some();
         if let Some(checkpoint) = checkpoint.filter(|checkpoint| self.is_new(checkpoint)) {
             let height = checkpoint.height;
@@ -180,8 +196,8 @@ impl Checkpoints {
             if is_overdue {
                 self.request_signed(key, context);
             }
-            let (checkpoint, backoff) = (Some(checkpoint), Backoff::default());
-            self.unsigned = Some(Unsigned { height, checkpoint, part: None, backoff });
+            let (checkpoint, resend_timer) = (Some(checkpoint), ResendTimer::default());
+            self.unsigned = Some(Unsigned { height, checkpoint, part: None, resend_timer });
         }
         self.send_unsigned(key, context);
         has_work
@@ -206,9 +222,7 @@ impl Checkpoints {
 
     fn accept_signed(&mut self, signed: SignedCheckpoint, context: &mut Context) {
         let height = signed.checkpoint.height;
-        if self.signed.is_none() {
-            debug!(epoch = self.epoch_key.epoch.0, "verified the epoch's first checkpoint");
-        }
+        context.local.gate_log.record_step(context.epoch, GateStep::CheckpointVerified);
         self.parts.retain_subjects(|checkpoint| checkpoint.height > height);
         self.unverified.retain(|_, other| other.checkpoint.height > height);
         self.unsigned.take_if(|unsigned| unsigned.height <= height);
@@ -218,10 +232,10 @@ impl Checkpoints {
     }
 
     fn send_unsigned(&mut self, key: &CommittedKey, context: &mut Context) {
-        let Some(Unsigned { height, checkpoint, part, backoff }) = &mut self.unsigned else {
+        let Some(Unsigned { height, checkpoint, part, resend_timer }) = &mut self.unsigned else {
             return;
         };
-        let Some(attempt) = backoff.start_attempt(context, context.local.step_timeout) else {
+        let Some(attempt) = resend_timer.start_attempt(context, context.local.step_timeout) else {
             return;
         };
         // If a remote signer fails, each attempt asks it again.
@@ -242,6 +256,7 @@ impl Checkpoints {
                 collectors.extend(&self.gate_collectors);
             }
             context.send(validators, collectors, part.clone());
+            context.local.gate_log.record_step(context.epoch, GateStep::CheckpointPartSent);
             self.transmission_count = self.transmission_count.saturating_add(1);
         }
         if attempt > 0 {

@@ -10,6 +10,7 @@ use handoff_types::{
 };
 use tracing::warn;
 
+use crate::gate::{GateLog, GateStep};
 use crate::lag::LagEstimator;
 use crate::{DkgProfile, Envelope, Event, Message};
 
@@ -27,6 +28,7 @@ pub(crate) struct Local {
     pub profile: DkgProfile,
     pub step_timeout: Duration,
     pub lag_estimator: LagEstimator,
+    pub gate_log: GateLog,
     /// Validators that sent something invalid in this epoch. Their messages are dropped.
     pub excluded_identities: BTreeSet<PublicKey>,
     pub events: Vec<Event>,
@@ -58,6 +60,11 @@ impl Context<'_> {
 
     pub fn has_expired(&self, deadline: Duration) -> bool {
         self.now.saturating_sub(self.get_timeout_extension()) >= deadline
+    }
+
+    /// Logs a step of the handoff that ends the current epoch.
+    pub fn record_step(&mut self, step: GateStep) {
+        self.local.gate_log.record_step(self.epoch.next(), step);
     }
 
     pub fn find_own_index(&self, validators: &ValidatorSet) -> Option<ValidatorIndex> {

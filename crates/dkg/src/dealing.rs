@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use handoff_crypto::Dealing;
 use handoff_types::ValidatorIndex;
-use tracing::debug;
 
 use crate::Message;
 use crate::context::Context;
+use crate::gate::GateStep;
 use crate::session::Session;
 
 /// The outgoing validators that wait for a dealing or a partial sum from this node.
@@ -61,7 +61,7 @@ impl Dealer {
         let randomness = &mut context.local.randomness;
         self.dealing =
             Some(member.keys.create_dealing(&session.dkg_session, member.index, randomness));
-        debug!(epoch = session.key_session.epoch.0, "dealt");
+        context.record_step(GateStep::Dealt);
         true
     }
 

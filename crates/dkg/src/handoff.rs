@@ -60,8 +60,9 @@ impl Handoff {
         Self { session, stage, next_report_at, reports: BTreeMap::new() }
     }
 
-    /// Moves to a later phase of this session, and drops the work of the earlier ones.
+    /// Moves to a committed phase of this session, and drops the work of the earlier ones.
     pub fn enter_phase(&mut self, phase: &Phase, context: &mut Context) {
+        self.session.is_committed = true;
         let (transcript, preparation) = match phase {
             Phase::Active | Phase::Frozen { .. } => return,
             // Release 0.3.0 committed this transcript. It is now committed again, with `Ready`.
@@ -143,16 +144,20 @@ impl Handoff {
     }
 
     /// Takes the steps that are due, at most one of them heavy. Returns whether more may follow.
-    pub fn advance(&mut self, key: &CommittedKey, context: &mut Context) -> bool {
+    pub fn advance(
+        &mut self,
+        key: &CommittedKey,
+        can_endorse: bool,
+        context: &mut Context,
+    ) -> bool {
         self.report_progress(context);
         let session = &self.session;
         match &mut self.stage {
             Stage::Frozen(roles) => roles.advance(session, context),
             Stage::KeyCommitted { next_key, switch } => {
-                switch
-                    .as_mut()
-                    .is_some_and(|switch| switch.advance(session, key, next_key, context))
-                    || next_key.load_shares(context)
+                switch.as_mut().is_some_and(|switch| {
+                    switch.advance(session, key, next_key, can_endorse, context)
+                }) || next_key.load_shares(context)
             }
         }
     }
@@ -177,7 +182,7 @@ impl Handoff {
     }
 
     fn report_progress(&mut self, context: &mut Context) {
-        if context.now < self.next_report_at {
+        if context.now < self.next_report_at || !self.session.is_committed {
             return;
         }
         self.next_report_at = context.now + REPORT_INTERVAL;
@@ -279,7 +284,8 @@ impl TranscriptRoles {
             proposal.send_if_due(session, certifier, context);
         }
         let has_candidate = attester.get_first_candidate().is_some();
-        let has_work = certifier.advance(session, attester, context)
+        // A command is repeated unchanged, so its `Ready` signatures would age until the freeze commits.
+        let has_work = (session.is_committed && certifier.advance(session, attester, context))
             || attester.verify_candidate(session, context)
             || aggregation.advance(session, dealer, attester, context)
             || dealer.send_dealing(session, has_candidate, context)

@@ -11,6 +11,7 @@ mod confirmation;
 mod context;
 mod dealing;
 mod early;
+mod gate;
 mod handoff;
 mod key;
 mod lag;

@@ -1,7 +1,8 @@
 //! One node's part in every handoff and checkpoint.
 //!
 //! The committed view alone decides the phase. Everything else is soft state that resends rebuild
-//! after a restart. Only [`Participant::handle_timeout`] does expensive cryptography, one item per
+//! after a restart, including a session that starts before its freeze has committed.
+//! Only [`Participant::handle_timeout`] does expensive cryptography, one item per
 //! call, so that a newer view overtakes the work of a phase that has passed.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -18,6 +19,7 @@ use tracing::debug;
 use crate::checkpoints::{CheckpointQueue, Checkpoints};
 use crate::context::{Context, Local};
 use crate::early::{EarlyMessages, ReceivedMessage};
+use crate::gate::{GateLog, GateStep};
 use crate::handoff::Handoff;
 use crate::key::CommittedKey;
 use crate::lag::LagEstimator;
@@ -26,6 +28,8 @@ use crate::{DkgPhase, DkgProfile, DkgStatus, Envelope, Message};
 
 /// During a handoff, how often timers and connections are examined.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A predicted session ends after this time, unless its freeze has committed.
+const PREDICTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// Limits a message to this size per member of the larger set. A member has under 3.5 shares on
 /// average, and a share takes at most 384 bytes of a dealing.
 const MAX_MESSAGE_BYTES_PER_VALIDATOR: usize = 2048;
@@ -99,6 +103,7 @@ impl Participant {
             is_replica_ready: false,
             profile: profile.assert_valid(),
             lag_estimator: LagEstimator::default(),
+            gate_log: GateLog::default(),
             step_timeout: MIN_STEP_TIMEOUT,
             excluded_identities: BTreeSet::new(),
             events: Vec::new(),
@@ -134,7 +139,7 @@ impl Participant {
             self.state = None;
             return;
         }
-        debug!(epoch = view.get_epoch().0, phase = view.phase.get_name(), "entered a phase");
+        self.local.gate_log.record_view(&view);
         self.local.step_timeout = estimate_step_timeout(view.get_validators(), transport);
         let (now, epoch, local) = (now.monotonic, view.get_epoch(), &mut self.local);
         let context = &mut Context { now, epoch, local, transport };
@@ -143,17 +148,45 @@ impl Participant {
             previous => EpochTasks::new(&view, previous, context),
         };
         if let Some(session) = view.phase.get_session() {
-            state.handoff.take_if(|handoff| handoff.session.get_id() != session.session_id);
+            let replaced =
+                state.handoff.take_if(|handoff| handoff.session.get_id() != session.session_id);
+            if replaced.is_some_and(|handoff| !handoff.session.is_committed) {
+                debug!(epoch = session.epoch.0, "the predicted session was wrong");
+            }
             let handoff =
                 state.handoff.get_or_insert_with(|| Handoff::new(&view, session, context));
             handoff.enter_phase(&view.phase, context);
         }
         state.view = view;
-        for message in state.early_messages.take_messages() {
-            state.route_message(message, context);
-        }
-        state.deliver_loopback(context);
+        state.route_early_messages(context);
         self.state = Some(state);
+        self.schedule_call(now);
+    }
+
+    /// Starts the session of `view`, which an uncommitted freeze of the current epoch is expected to have.
+    /// The recipients' keys must be proven. No command is emitted before [`Self::update_view`] confirms it.
+    pub fn start_predicted_session(
+        &mut self,
+        view: &EpochState,
+        now: Time,
+        transport: &mut dyn Transport,
+    ) {
+        let (Some(state), Phase::Frozen { session }) = (&mut self.state, &view.phase) else {
+            return;
+        };
+        // A confirmation should be as recent as possible, and an activation is rare.
+        if state.handoff.is_some()
+            || state.view.get_epoch() != view.get_epoch()
+            || view.get_selected_version().is_some()
+        {
+            return;
+        }
+        self.local.step_timeout = estimate_step_timeout(view.get_validators(), transport);
+        let (now, epoch, local) = (now.monotonic, view.get_epoch(), &mut self.local);
+        let context = &mut Context { now, epoch, local, transport };
+        context.record_step(GateStep::FreezePredicted);
+        state.handoff = Some(Handoff::new(view, session, context));
+        state.route_early_messages(context);
         self.schedule_call(now);
     }
 
@@ -177,6 +210,14 @@ impl Participant {
             let validators = next_epoch.unwrap_or(&state.view).get_validators();
             get_stagger_delay(validators, interval, &self.local)
         })
+    }
+
+    /// Announces a call of [`Self::sign_checkpoint`] with a checkpoint of `epoch` or a later one.
+    ///
+    /// The shares of an epoch are erased at its end. So this node endorses no successor before it has
+    /// signed one checkpoint, or else epochs that are shorter than a state root would have none.
+    pub fn expect_checkpoint(&mut self, epoch: Epoch) {
+        self.checkpoint_queue.expected_epoch = Some(epoch);
     }
 
     /// Signs `checkpoint`, which must describe committed state, and obtains the threshold signature
@@ -241,12 +282,18 @@ impl Participant {
         let (now, epoch, local) = (now.monotonic, state.view.get_epoch(), &mut self.local);
         let context = &mut Context { now, epoch, local, transport };
         let EpochTasks { key, checkpoints, handoff, .. } = state;
+        handoff.take_if(|Handoff { session, .. }| {
+            !session.is_committed && now >= session.started_at + PREDICTION_TIMEOUT
+        });
         if checkpoints.requires_transcript() {
             key.verify_at = now;
         }
         let has_work = key.load_shares(context)
             || checkpoints.advance(key, &mut self.checkpoint_queue, context)
-            || handoff.as_mut().is_some_and(|handoff| handoff.advance(key, context));
+            || handoff.as_mut().is_some_and(|handoff| {
+                let can_endorse = !checkpoints.is_first_part_pending(&self.checkpoint_queue);
+                handoff.advance(key, can_endorse, context)
+            });
         self.deadline = if state.deliver_loopback(context) || has_work {
             Some(now)
         } else {
@@ -286,7 +333,7 @@ impl Participant {
             transcript_bytes: key.transcript_bytes,
             ..DkgStatus::default()
         };
-        if let Some(handoff) = handoff {
+        if let Some(handoff) = handoff.as_ref().filter(|handoff| handoff.session.is_committed) {
             handoff.record_status(key, &mut status);
         }
         status
@@ -309,7 +356,8 @@ impl EpochTasks {
     }
 
     fn iter_sets(&self) -> impl Iterator<Item = &Arc<ValidatorSet>> {
-        [self.view.get_validators()].into_iter().chain(self.view.get_next_validators())
+        let next = self.handoff.iter().map(|handoff| &handoff.session.key_session.recipients);
+        [self.view.get_validators()].into_iter().chain(next)
     }
 
     fn find_validator(&self, peer: &Peer) -> Option<&Validator> {
@@ -324,12 +372,23 @@ impl EpochTasks {
         (member_counts.max().unwrap_or(0) + 1) * MAX_MESSAGE_BYTES_PER_VALIDATOR
     }
 
-    /// Dispatches a message of this phase, buffers one that is slightly early, and drops the rest.
+    fn route_early_messages(&mut self, context: &mut Context) {
+        for message in self.early_messages.take_messages() {
+            self.route_message(message, context);
+        }
+        self.deliver_loopback(context);
+    }
+
+    /// Dispatches a message of this phase or of the predicted session, buffers one that is slightly
+    /// early, and drops the rest.
     fn route_message(&mut self, received: ReceivedMessage, context: &mut Context) {
         let (epoch, phase) = (self.view.get_epoch(), get_message_phase(&self.view));
         let Envelope { epoch: message_epoch, message, .. } = &received.envelope;
         let message_phase = message.get_phase().unwrap_or(phase);
-        if (*message_epoch, message_phase) == (epoch, phase) {
+        let is_predicted = self.handoff.as_ref().is_some_and(|Handoff { session, .. }| {
+            !session.is_committed && message.get_session_id() == Some(session.get_id())
+        });
+        if *message_epoch == epoch && (message_phase == phase || is_predicted) {
             self.dispatch_message(&received.peer, received.envelope.message, context);
         } else if (*message_epoch, message_phase) > (epoch, phase)
             && *message_epoch <= epoch.next()

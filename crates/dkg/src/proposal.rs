@@ -14,7 +14,8 @@ use tracing::debug;
 use crate::Message;
 use crate::certification::{CandidateSignatures, Certifier};
 use crate::context::Context;
-use crate::schedule::Backoff;
+use crate::gate::GateStep;
+use crate::schedule::ResendTimer;
 use crate::session::{Session, iter_identities};
 use crate::tree::RELAYS_PER_GROUP;
 
@@ -37,7 +38,7 @@ pub(crate) struct Proposal {
     /// When the validators beyond the first verifiers get the candidate, unless another one responds.
     broadcast_at: Option<Duration>,
     is_broadcast: bool,
-    backoff: Backoff,
+    resend_timer: ResendTimer,
 }
 
 impl Proposal {
@@ -58,7 +59,7 @@ impl Proposal {
             broadcast_at: None,
             // A new version needs more signers than the first verifiers.
             is_broadcast: session.selected_version.is_some(),
-            backoff: Backoff::default(),
+            resend_timer: ResendTimer::default(),
         }
     }
 
@@ -94,9 +95,10 @@ impl Proposal {
             self.send_candidate(session, &[], &signers, context);
         }
         if std::mem::take(&mut signatures.is_offer_due) {
-            self.backoff.deadline = Duration::ZERO;
+            self.resend_timer.deadline = Duration::ZERO;
         }
-        let Some(attempt) = self.backoff.start_attempt(context, context.local.step_timeout) else {
+        let Some(attempt) = self.resend_timer.start_attempt(context, context.local.step_timeout)
+        else {
             return;
         };
         self.is_broadcast |= attempt >= FIRST_BROADCAST_ATTEMPT;
@@ -149,6 +151,7 @@ impl Proposal {
         if !full_recipients.is_empty() {
             let (epoch, recipient_count) = (session.key_session.epoch.0, full_recipients.len());
             debug!(epoch, recipient_count, "sent a candidate");
+            context.record_step(GateStep::CandidateSent);
         }
         self.offered.extend(&offer_recipients);
         let offer =

@@ -9,8 +9,8 @@ use std::time::Duration;
 use handoff_crypto::hash_parts;
 use handoff_types::limits::MAX_VALIDATORS;
 use handoff_types::{
-    EpochState, Hash, ReconfigurationCommand, Threshold, Transport, ValidatorIndex, ValidatorSet,
-    planted_bug,
+    Backoff, EpochState, Hash, ReconfigurationCommand, Threshold, Transport, ValidatorIndex,
+    ValidatorSet, planted_bug,
 };
 
 use crate::Event;
@@ -155,12 +155,12 @@ pub(crate) fn get_verification_delay(validators: &ValidatorSet, local: &Local) -
 
 /// A resend timer whose interval doubles up to [`MAX_RESEND_INTERVAL`]. It is due at first.
 #[derive(Default)]
-pub(crate) struct Backoff {
+pub(crate) struct ResendTimer {
     pub deadline: Duration,
     pub attempt_count: u32,
 }
 
-impl Backoff {
+impl ResendTimer {
     /// If the timer is due, restarts it and returns the number of earlier attempts.
     pub fn start_attempt(&mut self, context: &Context, first_interval: Duration) -> Option<u32> {
         let now = context.now;
@@ -168,7 +168,7 @@ impl Backoff {
             return None;
         }
         let attempt = self.attempt_count;
-        self.deadline = now + (first_interval * double(1, attempt) as u32).min(MAX_RESEND_INTERVAL);
+        self.deadline = now + Backoff::new(first_interval, MAX_RESEND_INTERVAL).get_delay(attempt);
         self.attempt_count = attempt.saturating_add(1);
         (attempt == 0 || !planted_bug!("dkg-message-sent-once")).then_some(attempt)
     }
@@ -177,16 +177,16 @@ impl Backoff {
 /// A verified command, which is emitted with backoff until its phase ends.
 pub(crate) struct PendingCommand {
     command: ReconfigurationCommand,
-    backoff: Backoff,
+    resend_timer: ResendTimer,
 }
 
 impl PendingCommand {
     pub fn new(command: ReconfigurationCommand) -> Self {
-        Self { command, backoff: Backoff::default() }
+        Self { command, resend_timer: ResendTimer::default() }
     }
 
     pub fn emit_if_due(&mut self, context: &mut Context) {
-        if self.backoff.start_attempt(context, 2 * context.local.step_timeout).is_some() {
+        if self.resend_timer.start_attempt(context, 2 * context.local.step_timeout).is_some() {
             context.local.events.push(Event::Step(self.command.clone()));
         }
     }

@@ -30,7 +30,9 @@ pub(crate) struct Session {
     pub dkg_session: DkgSession,
     /// The version that the incoming validators may confirm.
     pub selected_version: Option<ProtocolVersion>,
-    /// When this process learned of the freeze.
+    /// This is false while the freeze is only predicted.
+    pub is_committed: bool,
+    /// When this process learned of the freeze, or predicted it.
     pub started_at: Duration,
     /// The outgoing validators, in the order in which they aggregate and collect.
     pub collector_order: Vec<ValidatorIndex>,
@@ -63,6 +65,7 @@ impl Session {
             key_session: key_session.clone(),
             dkg_session,
             selected_version: view.get_selected_version(),
+            is_committed: false,
             started_at: context.now,
             collector_order: order_gate_collectors(view, *session_id),
             direct_count,

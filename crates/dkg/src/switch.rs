@@ -11,12 +11,12 @@ use handoff_types::{
     HandoffStatement, Hash, MultiSignature, ReconfigurationCommand, SignedHandoff, Switch,
     ValidatorIndex,
 };
-use tracing::debug;
 
 use crate::context::Context;
+use crate::gate::GateStep;
 use crate::key::CommittedKey;
 use crate::partials::PartialPool;
-use crate::schedule::{Backoff, PendingCommand};
+use crate::schedule::{PendingCommand, ResendTimer};
 use crate::session::Session;
 use crate::{Message, Progress};
 
@@ -26,7 +26,7 @@ pub(crate) struct SwitchPreparation {
     /// The committed `Ready` signatures, which the switch repeats.
     readiness: MultiSignature,
     own_endorsement: Option<PartialSignature>,
-    endorsement_backoff: Backoff,
+    endorsement_timer: ResendTimer,
     endorsements: PartialPool<()>,
     command: Option<PendingCommand>,
 }
@@ -38,7 +38,7 @@ impl SwitchPreparation {
             statement_hash: statement.compute_hash(),
             readiness: readiness.clone(),
             own_endorsement: None,
-            endorsement_backoff: Backoff::default(),
+            endorsement_timer: ResendTimer::default(),
             endorsements: PartialPool::default(),
             command: None,
         }
@@ -64,12 +64,14 @@ impl SwitchPreparation {
         session: &Session,
         key: &CommittedKey,
         next_key: &mut CommittedKey,
+        can_endorse: bool,
         context: &mut Context,
     ) -> bool {
         if key.get_signing_shares().is_some() && next_key.verify_transcript(context) {
             return true;
         }
-        if next_key.get_verified().is_some()
+        if can_endorse
+            && next_key.get_verified().is_some()
             && self.send_endorsement(session, key, next_key, context)
         {
             return true;
@@ -88,7 +90,7 @@ impl SwitchPreparation {
     ) -> bool {
         let interval = 2 * context.local.step_timeout;
         let Some(shares) = key.get_signing_shares() else { return false };
-        let Some(attempt) = self.endorsement_backoff.start_attempt(context, interval) else {
+        let Some(attempt) = self.endorsement_timer.start_attempt(context, interval) else {
             return false;
         };
         if self.own_endorsement.is_none() {
@@ -106,6 +108,7 @@ impl SwitchPreparation {
         let statement_hash = self.statement_hash;
         let message = Message::Endorsement { statement_hash, partial: partial.clone() };
         session.send_to_collectors(attempt, message, context);
+        context.record_step(GateStep::Endorsed);
         true
     }
 
@@ -114,7 +117,7 @@ impl SwitchPreparation {
             && let Some(((), signature)) =
                 self.endorsements.try_combine(key, |()| self.statement.encode_message(), context)
         {
-            debug!(epoch = self.statement.epoch.0, "completed the switch");
+            context.record_step(GateStep::SwitchSigned);
             let handoff = SignedHandoff { statement: self.statement.clone(), signature };
             let switch = Switch { handoff, readiness: self.readiness.clone() };
             self.command =

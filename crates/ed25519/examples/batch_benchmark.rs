@@ -20,11 +20,11 @@ use chacha20::rand_core::{Rng, SeedableRng};
 use handoff_ed25519::{Backend, Item, SigningKey, verify, verify_batch};
 use rustix::time::{ClockId, clock_gettime};
 
-const BATCH_SIZES: [usize; 9] = [1, 8, 32, 100, 128, 250, 500, 1024, 8192];
+const BATCH_SIZES: [usize; 10] = [1, 8, 32, 100, 128, 250, 500, 1024, 4096, 8192];
 const MODES: [&str; 7] = ["batch", "cold", "distinct", "ifma", "avx2", "portable", "single"];
 const SENDER_COUNT: u32 = 100_000;
 /// The signatures that are verified before the first measurement.
-const WARM_UP_COUNT: usize = 200_000;
+const WARM_UP_COUNT: usize = 600_000;
 const MAX_SIGNATURE_COUNT: usize = 3 * 8192;
 const MAX_SAMPLE_COUNT: usize = 101;
 

@@ -72,8 +72,13 @@ impl Archive {
         self.remaining_before_snapshot = self.remaining_before_snapshot.saturating_sub(cost as u64);
     }
 
-    pub fn record_block(&mut self, executed: &ExecutedBlock) -> Result<(), StorageError> {
+    fn record_block(&mut self, executed: &ExecutedBlock) -> Result<(), StorageError> {
         self.storage.history.append(&executed.entries, &executed.ids, &executed.leaf_hashes)?;
+        self.record_execution(executed)
+    }
+
+    /// Records a block whose entries the caller appends to the history.
+    pub fn record_execution(&mut self, executed: &ExecutedBlock) -> Result<(), StorageError> {
         self.executed_height = executed.head.height;
         self.add_replay_cost(executed.entries.len() + BLOCK_COST);
         executed.checkpoint.iter().try_for_each(|snapshot| self.record_state(snapshot.clone()))

@@ -11,7 +11,7 @@ use handoff_chain::{Chain, ChainReader, ExecutedBlock};
 use handoff_storage::{Conflict, Storage, StorageError};
 use handoff_types::{Block, EpochState, ProtocolVersion, VersionRange};
 
-use crate::{Actor, EngineError, ExecutorInput, Host, ReplicaInput};
+use crate::{Actor, EngineError, ExecutorInput, Host, KeysInput, ReplicaInput};
 
 /// A committed block and its effects.
 #[derive(Clone)]
@@ -114,6 +114,12 @@ impl Actor for Executor {
             ExecutorInput::Install(chain) => {
                 self.install_chain(*chain)?;
                 Vec::new()
+            }
+            ExecutorInput::PredictFreeze(blocks) => {
+                if let Some(state) = self.chain.predict_freeze(&blocks) {
+                    host.post(KeysInput::PredictedFreeze(state));
+                }
+                return Ok(());
             }
         };
         self.activate_version()?;

@@ -2,6 +2,7 @@
 //!
 //! `overflow.rs` states what bounds each mailbox.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,8 +12,9 @@ use handoff_signer::Keyring;
 use handoff_storage::JournalRecord;
 use handoff_sync::ProgressEvidence;
 use handoff_types::{
-    Block, ChainHead, Channel, CommittedBlocks, EpochState, Hash, HashedTransaction, Lineage, Peer,
-    PublicKey, ReconfigurationCommand, SignedCheckpoint, VerifiedSignature, VerifiedTransaction,
+    Block, ChainHead, Channel, Checkpoint, CommittedBlocks, EpochState, Hash, HashedTransaction,
+    Lineage, Peer, PublicKey, ReconfigurationCommand, SignedCheckpoint, VerifiedSignature,
+    VerifiedTransaction,
 };
 
 use crate::payload::{PayloadEvent, ReplicaUpdate};
@@ -41,8 +43,8 @@ pub enum ReplicaInput {
     RecordConfirmed,
     /// The synchronizer has verified a state of this version, which the program lacks.
     UnknownVersion(handoff_types::ProtocolVersion),
-    /// A remote signer answered a request for a vote, or the request failed.
-    SignerAnswered,
+    /// A remote signer responded to a request for a vote, or the request failed.
+    SignerResponded,
     /// Every record up to the [`JournalInput::Append`] with this `sync_id` is durable.
     Synced {
         sync_id: u64,
@@ -67,12 +69,12 @@ pub enum PayloadInput {
         peer: Peer,
         bytes: Bytes,
     },
-    /// Each transaction is answered by [`crate::Notification::Admissions`]. An admitted one later
+    /// The response to each transaction is in [`crate::Notification::Admissions`]. An admitted one later
     /// gets [`crate::Notification::Resolved`], once for all submissions of its id.
     Submit(Vec<VerifiedTransaction>),
-    /// The same for the transactions of one request. The queue has room for all or for none.
+    /// The same for the transactions of one request. The queue has capacity for all or for none.
     SubmitBatch(Vec<VerifiedTransaction>),
-    /// Ids must increase. It is answered by [`crate::Notification::ReadReady`], or never.
+    /// Ids must increase. The response is [`crate::Notification::ReadReady`], which may never come.
     Read {
         read_id: u64,
     },
@@ -80,26 +82,30 @@ pub enum PayloadInput {
     Verified(VerifiedBatches),
 }
 
-/// The inputs of the executor. Each is answered by [`ReplicaInput::Executed`].
+/// The inputs of the executor. The response to each but a prediction is [`ReplicaInput::Executed`].
 pub enum ExecutorInput {
     /// At least one committed block, the first of which follows the head.
     Execute(Vec<Block>),
     /// Replaces the state by a later one.
     Install(Box<Chain>),
+    /// The uncommitted blocks from the head to a freeze. It is posted at most once in an epoch.
+    PredictFreeze(Vec<Block>),
 }
 
 /// The inputs of the journal writer.
 pub enum JournalInput {
-    /// A `sync_id` is answered by [`ReplicaInput::Synced`], possibly with a later id. `witness` is
-    /// written between that sync and its answer.
+    /// The response to a `sync_id` is [`ReplicaInput::Synced`], possibly with a later id. `witness` is
+    /// written between that sync and its response.
     Append {
         records: Vec<JournalRecord>,
         sync_id: Option<u64>,
         witness: Option<WitnessUpdate>,
     },
-    /// It is stored after every earlier record is durable, and before any later one.
+    /// The lineage is stored after every earlier record is durable, and before any later one.
     Lineage(handoff_types::Lineage),
     HistoryConfirmed,
+    /// Replaces the stored former validators that this node's routes need, with their addresses.
+    FormerRelays(BTreeMap<PublicKey, String>),
     /// The state goes on to the snapshot writer once the journal is durable.
     Persist(Box<SignedSnapshot>),
 }
@@ -125,11 +131,22 @@ pub enum KeysInput {
     },
     /// The epoch or its phase changed.
     EpochState(Arc<EpochState>),
+    /// The state that an uncommitted freeze is expected to have.
+    PredictedFreeze(Arc<EpochState>),
     /// Whether every key has recovered and the replica follows the chain.
     Ready(bool),
     Keyring(Keyring),
-    /// The state at a checkpoint height.
+    /// The state in which an epoch began. No [`KeysInput::Snapshot`] displaces it in the mailbox.
+    InitialState(Box<Snapshot>),
+    /// The state at any other checkpoint height.
     Snapshot(Box<Snapshot>),
+    Checkpoint(Box<Checkpoint>),
+}
+
+/// The inputs of the actor that computes state roots.
+pub enum HasherInput {
+    /// The response is [`KeysInput::Checkpoint`], and the state goes on to the sync actor.
+    ComputeCheckpoint(Box<Snapshot>),
 }
 
 pub struct FetchedChain {
@@ -170,9 +187,9 @@ pub enum SyncInput {
 
 /// The inputs of the verifier.
 pub enum VerifierInput {
-    /// It is answered by [`ReplicaInput::Verified`].
+    /// The response is [`ReplicaInput::Verified`].
     Verify(VerificationJob),
-    /// It is answered by [`PayloadInput::Verified`].
+    /// The response is [`PayloadInput::Verified`].
     VerifyBatches(Vec<Batch<HashedTransaction>>),
     /// The signatures of this node's clients, which a block will have. It has no response.
     RecordSignatures(Vec<VerifiedSignature>),
@@ -247,6 +264,7 @@ declare_actors! {
     Verifier(VerifierInput),
     Executor(ExecutorInput),
     Payload(PayloadInput),
+    Hasher(HasherInput),
 }
 
 impl ActorId {

@@ -21,18 +21,18 @@ use handoff_types::{
 };
 
 use crate::{
-    ActorId, ActorInput, ArchiveInput, ExecutorInput, Input, JournalInput, KeysInput, PayloadInput,
-    ReplicaInput, SnapshotsInput, SyncInput, VerifierInput, WitnessStore,
+    ActorId, ActorInput, ArchiveInput, ExecutorInput, HasherInput, Input, JournalInput, KeysInput,
+    PayloadInput, ReplicaInput, SnapshotsInput, SyncInput, VerifierInput, WitnessStore,
 };
 
 /// Why the replica does not sign consensus messages yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RecoveryState {
-    /// It has a safety record: it waits for its nonce, or resumes if the whole chain has stopped.
+    /// The node has a safety record: it waits for its nonce, or resumes if the whole chain has stopped.
     AwaitingNonceOrQuorum,
-    /// Its safety record has no witness, so it resumes only after its operator has confirmed it.
+    /// The safety record has no witness, so the node resumes only after its operator has confirmed it.
     AwaitingNonceOrConfirmation,
-    /// Its disk was lost or restored: only its committed nonce ends the recovery.
+    /// The node's disk was lost or restored: only its committed nonce ends the recovery.
     AwaitingNonce,
     Recovered,
 }
@@ -109,7 +109,7 @@ pub enum Notification {
     /// A block was committed and executed. Not sent for blocks replayed from the local journal.
     Executed(Arc<ExecutedBlock>),
     Admissions(Vec<Admission>),
-    /// The queue had no room for a batch.
+    /// The queue had no capacity for a batch.
     QueueFull(crate::FullQueue),
     /// The resolutions of a block precede the [`Notification::ReadReady`] of that block.
     Resolved(Vec<(TransactionId, Resolution)>),
@@ -151,7 +151,7 @@ pub enum Notification {
 
 /// An actor's only way to affect the world besides its storage.
 pub trait Host: Transport {
-    /// Its `wall_ms` is the system clock, by which the trusting period is measured.
+    /// The result's `wall_ms` is the system clock, by which the trusting period is measured.
     fn get_time(&self) -> Time;
 
     /// Reads the clocks from which the replica derives network time.
@@ -172,7 +172,7 @@ pub trait Host: Transport {
 }
 
 impl dyn Host + '_ {
-    /// Its `wall_ms` is network time, given the replica's [`ClockStatus::offset_ms`].
+    /// The result's `wall_ms` is network time, given the replica's [`ClockStatus::offset_ms`].
     pub(crate) fn get_network_time(&self, offset_ms: i64) -> Time {
         Time { wall_ms: self.read_clocks().add_offset(offset_ms), ..self.get_time() }
     }
@@ -216,6 +216,7 @@ pub struct Actors {
     pub verifier: BoxedActor<VerifierInput>,
     pub executor: BoxedActor<ExecutorInput>,
     pub payload: BoxedActor<PayloadInput>,
+    pub hasher: BoxedActor<HasherInput>,
 }
 
 impl Actors {
@@ -230,6 +231,7 @@ impl Actors {
             Input::Verifier(input) => self.verifier.handle_input(input, host),
             Input::Executor(input) => self.executor.handle_input(input, host),
             Input::Payload(input) => self.payload.handle_input(input, host),
+            Input::Hasher(input) => self.hasher.handle_input(input, host),
         }
     }
 
@@ -248,6 +250,7 @@ impl Actors {
             ActorId::Verifier => self.verifier.poll(host),
             ActorId::Executor => self.executor.poll(host),
             ActorId::Payload => self.payload.poll(host),
+            ActorId::Hasher => self.hasher.poll(host),
         }
     }
 }

@@ -7,13 +7,16 @@ use handoff_storage::{JournalRecord, Storage};
 use handoff_types::{Epoch, Hash, Round};
 
 use crate::{
-    Actor, EngineError, Host, JournalInput, Notification, ReplicaInput, SnapshotsInput,
+    Actor, EngineError, Host, JournalInput, Notification, Options, ReplicaInput, SnapshotsInput,
     WitnessStore, WitnessUpdate,
 };
 
 pub(crate) struct JournalWriter {
     storage: Storage,
     witness_store: Option<Arc<dyn WitnessStore>>,
+    /// Off with `shared_cores`. Padding shortens a sync on a node's own disk, but its zeros delay
+    /// the syncs of all nodes that share one: see `journal/decisions/vote-sync.md`.
+    is_padded: bool,
     requested_sync_id: Option<u64>,
     /// The update that follows the requested sync.
     unwritten_witness: Option<WitnessUpdate>,
@@ -25,10 +28,11 @@ pub(crate) struct JournalWriter {
 }
 
 impl JournalWriter {
-    pub fn new(storage: Storage, witness_store: Option<Arc<dyn WitnessStore>>) -> Self {
+    pub fn new(storage: Storage, options: &Options) -> Self {
         Self {
             storage,
-            witness_store,
+            witness_store: options.witness_store.clone(),
+            is_padded: !options.has_shared_cores,
             requested_sync_id: None,
             unwritten_witness: None,
             unsynced_progress: None,
@@ -64,6 +68,11 @@ impl Actor for JournalWriter {
                 self.storage.write_lineage(&lineage)?;
             }
             JournalInput::HistoryConfirmed => self.storage.mark_history_confirmed()?,
+            JournalInput::FormerRelays(relays) => {
+                if let Err(error) = self.storage.write_former_relays(&relays) {
+                    tracing::warn!(%error, "cannot store the former relays, so a restart forgets them");
+                }
+            }
             // A node that restarts past a switch must still have the proof that its peers may need.
             JournalInput::Persist(signed) => {
                 self.storage.journal.sync()?;
@@ -90,6 +99,9 @@ impl Actor for JournalWriter {
                     != self.voted_hashes
                 {
                     host.notify(Notification::VoteRecorded);
+                }
+                if self.is_padded {
+                    self.storage.journal.prepare_sync()?;
                 }
             }
             None => self.storage.journal.flush()?,

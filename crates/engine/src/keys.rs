@@ -4,19 +4,17 @@ use std::time::Duration;
 
 use handoff_chain::Snapshot;
 use handoff_dkg::{Event, Participant};
-use handoff_types::Phase;
+use handoff_types::{EpochState, Phase};
 
-use crate::{Actor, EngineError, Host, KeysInput, Notification, ReplicaInput, SyncInput};
+use crate::checkpoint_schedule::CheckpointSchedule;
+use crate::{Actor, EngineError, HasherInput, Host, KeysInput, Notification, ReplicaInput};
 
 /// The status is rebuilt at most this often, apart from phase changes.
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct KeyManager {
     participant: Participant,
-    /// The newest checkpoint state. A node that is behind skips the older ones.
-    unsigned: Option<Snapshot>,
-    /// The state before it, and when its checkpoint is due.
-    deferred: Option<(Snapshot, Duration)>,
+    schedule: CheckpointSchedule,
     is_status_outdated: bool,
     next_status_at: Duration,
 }
@@ -24,32 +22,24 @@ pub(crate) struct KeyManager {
 impl KeyManager {
     /// `unsigned` is a replayed state whose checkpoint was not signed before the start.
     pub fn new(participant: Participant, unsigned: Option<Snapshot>) -> Self {
-        Self {
-            participant,
-            unsigned,
-            deferred: None,
-            is_status_outdated: true,
-            next_status_at: Duration::ZERO,
-        }
+        let (schedule, next_status_at) = Default::default();
+        let mut manager = Self { participant, schedule, is_status_outdated: true, next_status_at };
+        unsigned.into_iter().for_each(|snapshot| manager.add_state(snapshot));
+        manager
     }
 
-    /// A deferred checkpoint is signed before a newer one of its epoch replaces it, so that all
-    /// validators sign the same heights whatever their delays.
-    fn sign_due_checkpoint(&mut self, host: &mut dyn Host) {
-        let now = host.get_time().monotonic;
-        let get_epoch = |snapshot: &Snapshot| snapshot.get_view().get_epoch();
-        let newer_epoch = self.unsigned.as_ref().map(get_epoch);
-        let due = self.deferred.take_if(|(snapshot, due_at)| match newer_epoch {
-            Some(epoch) => epoch == get_epoch(snapshot),
-            None => now >= *due_at,
-        });
-        if let Some((snapshot, _)) = due {
-            self.participant.sign_checkpoint(snapshot.compute_checkpoint(), host.get_time(), host);
-            host.post(SyncInput::Snapshot(Box::new(snapshot)));
-        }
-        if let Some(snapshot) = self.unsigned.take() {
-            self.deferred = Some((snapshot, now + self.participant.get_checkpoint_delay()));
-        }
+    fn add_state(&mut self, snapshot: Snapshot) {
+        self.participant.expect_checkpoint(snapshot.get_view().get_epoch());
+        self.schedule.add_state(snapshot);
+    }
+}
+
+/// Otherwise the new set's first certificate would decode its keys on the commit path.
+fn decode_next_keys(state: &EpochState) {
+    if let Phase::Frozen { session } = &state.phase {
+        let key_table = session.recipients.get_key_table();
+        key_table.copy_decoded_keys(session.dealers.get_key_table());
+        key_table.decode_keys();
     }
 }
 
@@ -64,26 +54,34 @@ impl Actor for KeyManager {
                 self.participant.handle_message(&peer, &bytes, now, host)
             }
             KeysInput::EpochState(epoch_state) => {
-                // Otherwise the new set's first certificate would pay for it on the commit path.
-                if let Phase::Frozen { session } = &epoch_state.phase {
-                    let key_table = session.recipients.get_key_table();
-                    key_table.copy_decoded_keys(session.dealers.get_key_table());
-                    key_table.decode_keys();
-                }
+                decode_next_keys(&epoch_state);
                 self.participant.update_view(epoch_state, now, host);
                 self.next_status_at = now.monotonic;
             }
+            KeysInput::PredictedFreeze(epoch_state) => {
+                decode_next_keys(&epoch_state);
+                self.participant.start_predicted_session(&epoch_state, now, host);
+            }
             KeysInput::Ready(is_ready) => self.participant.set_ready(is_ready, now, host),
             KeysInput::Keyring(keyring) => self.participant.set_keyring(keyring, now),
-            KeysInput::Snapshot(snapshot) => self.unsigned = Some(*snapshot),
+            KeysInput::InitialState(snapshot) | KeysInput::Snapshot(snapshot) => {
+                self.add_state(*snapshot)
+            }
+            KeysInput::Checkpoint(checkpoint) => {
+                self.schedule.finish_hashing();
+                self.participant.sign_checkpoint(*checkpoint, now, host);
+            }
         }
         Ok(())
     }
 
     fn poll(&mut self, host: &mut dyn Host) -> Result<Option<Duration>, EngineError> {
         handoff_dissemination::initialize_erasure_tables();
-        self.sign_due_checkpoint(host);
         let now = host.get_time();
+        let get_delay = || self.participant.get_checkpoint_delay();
+        if let Some(snapshot) = self.schedule.take_due_state(now.monotonic, get_delay) {
+            host.post(HasherInput::ComputeCheckpoint(Box::new(snapshot)));
+        }
         if self.participant.get_deadline().is_some_and(|deadline| now.monotonic >= deadline) {
             self.participant.handle_timeout(now, host);
             self.is_status_outdated = true;
@@ -102,8 +100,8 @@ impl Actor for KeyManager {
             host.notify(Notification::DkgStatus(self.participant.get_status()));
         }
         let status_deadline = self.is_status_outdated.then_some(self.next_status_at);
-        let checkpoint_deadline = self.deferred.as_ref().map(|(_, due_at)| *due_at);
-        let deadlines = [self.participant.get_deadline(), status_deadline, checkpoint_deadline];
+        let deadlines =
+            [self.participant.get_deadline(), status_deadline, self.schedule.get_deadline()];
         Ok(deadlines.into_iter().flatten().min())
     }
 }

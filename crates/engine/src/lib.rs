@@ -3,9 +3,11 @@
 //! The `handoff` binary runs each actor on a thread. The simulator runs the same actors on one.
 
 mod archive;
+mod checkpoint_schedule;
 mod executor;
 mod freshness;
 mod generation_proof;
+mod hasher;
 mod inputs;
 mod interface;
 mod journal;
@@ -16,6 +18,7 @@ mod overflow;
 mod payload;
 mod penalties;
 mod relay_plan;
+mod replay;
 mod replayed_checkpoints;
 mod replica;
 mod snapshot_loader;
@@ -30,8 +33,9 @@ pub use handoff_consensus::TuningProfile;
 pub use handoff_mempool::{Admission, FullQueue, Resolution, Segment};
 pub use handoff_resume::{Freshness, RecordState, RecordVersion, Witness};
 pub use inputs::{
-    ActorId, ActorInput, ArchiveInput, ExecutorInput, FetchedChain, Input, JournalInput, KeysInput,
-    PayloadInput, ReplicaInput, SignedSnapshot, SnapshotsInput, SyncInput, VerifierInput,
+    ActorId, ActorInput, ArchiveInput, ExecutorInput, FetchedChain, HasherInput, Input,
+    JournalInput, KeysInput, PayloadInput, ReplicaInput, SignedSnapshot, SnapshotsInput, SyncInput,
+    VerifierInput,
 };
 pub use interface::{
     Actor, Actors, BoxedActor, Engine, EngineError, Host, MIN_CPU_BOUND_VALIDATOR_COUNT,

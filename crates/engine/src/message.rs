@@ -125,6 +125,17 @@ pub enum Message {
         epoch: Epoch,
         announcements: Announcements,
     },
+    /// Asks a validator for [`Message::Lock`] in the epoch and the generation of a vote domain.
+    LockQuery {
+        domain: Hash,
+        nonce: Barrier,
+    },
+    /// The sender had signed no commit vote above `round` when it received `nonce`.
+    Lock {
+        domain: Hash,
+        nonce: Barrier,
+        round: Round,
+    },
 }
 
 /// Returns what a leader signs for [`Message::SignedProposal`]. The header covers an inline payload.

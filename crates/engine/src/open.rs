@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use handoff_chain::{Application, BalanceTable, Chain, ExecutedBlock, Snapshot};
+use handoff_chain::{Application, BalanceTable, Chain, Snapshot};
 use handoff_dkg::Participant;
 use handoff_resume::WitnessVerdict;
 use handoff_signer::Keyring;
@@ -16,18 +16,18 @@ use handoff_types::{
 use crate::archive::Archive;
 use crate::executor::Executor;
 use crate::freshness::{check_record, refuse_missing_key, refuse_observer_membership};
+use crate::hasher::StateHasher;
 use crate::journal::JournalWriter;
 use crate::keys::KeyManager;
 use crate::payload::PayloadActor;
+use crate::replay::Replay;
 use crate::replayed_checkpoints::ReplayedCheckpoints;
-use crate::replica::{ConflictGuard, Replica, lacks_generation};
+use crate::replica::{ConflictGuard, ListedPeers, Replica, lacks_generation};
 use crate::snapshot_loader::{LoadedSnapshot, load_snapshot};
 use crate::snapshots::SnapshotWriter;
 use crate::synchronizer::SyncActor;
 use crate::verifier::Verifier;
 use crate::{Actors, Engine, EngineError, Options, Setup};
-
-const REPLAY_PAGE_BYTES: usize = 1 << 20;
 
 type LoadBalances<'a> = &'a dyn Fn() -> Result<BalanceTable, String>;
 
@@ -72,8 +72,10 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     prune_without_archives(&storage, ledger.get_log_size(), &setup.options)?;
     archive.skip_to_state(ledger.take_snapshot())?;
     tracing::info!(height = %ledger.get_head().height, "loaded the snapshot or genesis");
-    replay_journal(&storage, &mut ledger, versions, |executed| {
-        archive.record_block(executed)?;
+    let has_threads = setup.options.verifier_thread_count > 1;
+    let replay = Replay { storage: &storage, versions, appends_entries: true, has_threads };
+    replay.execute_journal(&mut ledger, |executed| {
+        archive.record_execution(executed)?;
         archive.discard_snapshot();
         checkpoints.record_block(executed);
         Ok(())
@@ -119,7 +121,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     let block_heights = recovered.blocks.iter().map(|block| block.header.height);
     let committed_height = recovered.last_commit.as_ref().map(|(height, _)| *height);
     let journaled_height = block_heights.chain(committed_height).max().unwrap_or_default();
-    let journal = JournalWriter::new(storage.clone(), options.witness_store.clone());
+    let journal = JournalWriter::new(storage.clone(), &options);
     let mut replica = Replica::new(
         spec,
         ledger.clone(),
@@ -131,6 +133,10 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     );
     replica.set_resume_floor(recovered.resume_floor);
     replica.set_journaled_height(journaled_height);
+    match storage.read_former_relays() {
+        Ok(relays) => replica.listed_peers = ListedPeers::new(relays),
+        Err(error) => tracing::warn!(%error, "cannot read the former relays, so none is dialed"),
+    }
     if ledger.get_head().height == Height(0) {
         storage.mark_history_unconfirmed()?;
     }
@@ -140,7 +146,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     }
     let head_commit =
         recovered.last_commit.filter(|(height, _)| *height == ledger.get_head().height);
-    replica.journaled_commit = head_commit.map(|(_, proof)| proof.get_commit().0);
+    replica.set_journaled_commit(head_commit.map(|(_, proof)| proof.get_commit().0));
     replica.status.stream_gauges = payload.gauges.clone();
     let actors = Actors {
         replica: Box::new(ConflictGuard { replica, storage: storage.clone() }),
@@ -152,6 +158,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
         verifier: Box::new(verifier),
         executor: Box::new(Executor::new(ledger, storage.clone(), versions)?),
         payload: Box::new(payload),
+        hasher: Box::new(StateHasher),
     };
     Ok(Engine { actors, storage })
 }
@@ -184,7 +191,7 @@ pub fn read_chain<A: Application>(
         Some(loaded) => loaded.chain,
         None => load_genesis::<A>(genesis, load_balances, randomness)?,
     };
-    replay_journal(storage, &mut chain, VersionRange::SUPPORTED, |_| Ok(()))?;
+    build_read_only_replay(storage, false).execute_journal(&mut chain, |_| Ok(()))?;
     Ok(chain)
 }
 
@@ -206,7 +213,7 @@ pub fn read_states<A: Application>(
         None => load_genesis::<A>(genesis, load_balances, randomness)?,
     };
     let mut checkpoints = ReplayedCheckpoints::new(None, journaled);
-    replay_journal(storage, &mut chain, VersionRange::SUPPORTED, |executed| {
+    build_read_only_replay(storage, true).execute_journal(&mut chain, |executed| {
         checkpoints.record_block(executed);
         Ok(())
     })?;
@@ -283,27 +290,6 @@ fn load_genesis<A: Application>(
     Chain::from_genesis::<A>(genesis, balances).map_err(describe_genesis_error)
 }
 
-/// Stops at the first block that the journal lacks.
-fn replay_journal(
-    storage: &Storage,
-    ledger: &mut Chain,
-    versions: VersionRange,
-    mut record_block: impl FnMut(&ExecutedBlock) -> Result<(), StorageError>,
-) -> Result<(), EngineError> {
-    let journal = &storage.journal;
-    while let Some(page) =
-        journal.read_committed(ledger.get_head().height.next(), REPLAY_PAGE_BYTES)?
-    {
-        for block in &page.blocks {
-            let version = ledger.get_view().get_active_version();
-            versions.check_implemented(version).map_err(StorageError::from)?;
-            let head = ledger.get_head();
-            if !ledger.get_view().is_next_block(&head, &block.header) {
-                let message = format!("the journal does not continue from height {}", head.height);
-                return Err(EngineError::State(message));
-            }
-            record_block(&ledger.execute_block(block))?;
-        }
-    }
-    Ok(())
+fn build_read_only_replay(storage: &Storage, has_threads: bool) -> Replay<'_> {
+    Replay { storage, versions: VersionRange::SUPPORTED, appends_entries: false, has_threads }
 }

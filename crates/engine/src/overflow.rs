@@ -6,7 +6,7 @@ use handoff_types::{LogEntry, Transaction};
 
 use crate::payload::ReplicaEvent;
 use crate::{
-    ArchiveInput, ExecutorInput, JournalInput, KeysInput, PayloadInput, ReplicaInput,
+    ArchiveInput, ExecutorInput, HasherInput, JournalInput, KeysInput, PayloadInput, ReplicaInput,
     SnapshotsInput, SyncInput, VerifierInput,
 };
 
@@ -76,7 +76,7 @@ impl QueuedInput for JournalInput {
             Self::Append { records, .. } => OverflowPolicy::BackPressure {
                 size_bytes: records.iter().map(estimate_bytes).sum(),
             },
-            Self::Lineage(_) | Self::HistoryConfirmed => {
+            Self::Lineage(_) | Self::HistoryConfirmed | Self::FormerRelays(_) => {
                 OverflowPolicy::BackPressure { size_bytes: RECORD_BYTES }
             }
             Self::Persist(_) => OverflowPolicy::KeepNewest,
@@ -104,7 +104,7 @@ impl QueuedInput for SnapshotsInput {
 impl QueuedInput for KeysInput {
     fn get_overflow_policy(&self) -> OverflowPolicy {
         match self {
-            Self::Snapshot(_) => OverflowPolicy::KeepNewest,
+            Self::InitialState(_) | Self::Snapshot(_) => OverflowPolicy::KeepNewest,
             _ => OverflowPolicy::BoundedBySender,
         }
     }
@@ -115,3 +115,5 @@ impl QueuedInput for SyncInput {}
 impl QueuedInput for VerifierInput {}
 
 impl QueuedInput for ExecutorInput {}
+
+impl QueuedInput for HasherInput {}

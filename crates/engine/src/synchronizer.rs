@@ -38,8 +38,7 @@ impl SyncActor {
             randomness,
         );
         if options.verifier_thread_count > 1 {
-            synchronizer.enable_restore_threads();
-            synchronizer.enable_download_threads(options.verifier_thread_count);
+            synchronizer.enable_worker_threads(options.verifier_thread_count);
         }
         synchronizer.set_versions(options.versions);
         synchronizer.set_stores(options.stores.clone());

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_epoch::{CommandError, verify_command};
-use handoff_mempool::Batch;
+use handoff_mempool::{Batch, FlowTuning};
 use handoff_types::limits::{
     MAX_BARRIERS_PER_BLOCK, MAX_KEY_PROOFS_PER_BLOCK, MAX_PAYLOAD_BYTES,
     MAX_STAKE_CHANGES_PER_BLOCK,
@@ -20,6 +20,9 @@ use handoff_types::{
 };
 
 use crate::{Actor, EngineError, Host, PayloadInput, ReplicaInput, VerifierInput};
+
+/// The other half of the jobs keep the verifier busy while the payload actor replaces these.
+const MAX_MERGED_JOB_COUNT: usize = FlowTuning::DEFAULT.max_job_count / 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum PayloadError {
@@ -96,8 +99,8 @@ impl Verifier {
     }
 
     fn verify_batches(&mut self) -> VerifiedBatches {
-        let job_count = self.batch_jobs.len();
-        let mut batches: Vec<_> = self.batch_jobs.drain(..).flatten().collect();
+        let job_count = self.batch_jobs.len().min(MAX_MERGED_JOB_COUNT);
+        let mut batches: Vec<_> = self.batch_jobs.drain(..job_count).flatten().collect();
         let groups = batches.iter_mut().map(|batch| std::mem::take(&mut batch.transactions));
         let results = self.transactions.verify_groups(groups.collect());
         let (mut valid, mut invalid) = (Vec::new(), Vec::new());
@@ -169,7 +172,7 @@ impl Actor for Verifier {
         if !self.batch_jobs.is_empty() {
             host.post(PayloadInput::Verified(self.verify_batches()));
         }
-        Ok(None)
+        Ok((!self.batch_jobs.is_empty()).then(|| host.get_time().monotonic))
     }
 }
 

@@ -136,6 +136,13 @@ impl EpochMachine {
         entry.or(applied).or(restart).or(freeze).unwrap_or(EpochTransition::None)
     }
 
+    /// Returns the chain time from which a block freezes the next set, unless that is requested earlier.
+    pub fn get_freeze_time_ms(&self, parameters: &Parameters) -> Option<u64> {
+        let start_ms = self.state.summary.start_timestamp_ms;
+        let is_known = matches!(self.state.phase, Phase::Active) && self.head.height > Height(0);
+        start_ms.checked_add(parameters.epoch_duration_ms).filter(|_| is_known)
+    }
+
     fn make_state_mut(&mut self) -> &mut EpochState {
         Arc::make_mut(&mut self.state)
     }

@@ -2,7 +2,7 @@
 //!
 //! The scores select locations near a quorum. False reports can make a location look better than it
 //! is, but cannot separate the validators in it: whoever is as near to most landmarks as a preferred
-//! leader is preferred too. So liars lead only in proportion to their stake in those locations.
+//! leader is preferred too. So false reporters lead only in proportion to their stake in those locations.
 
 use std::cmp::Reverse;
 
@@ -14,7 +14,7 @@ use handoff_types::{
 /// Round trips and scores that differ by at most this much count as equal.
 const TOLERANCE_MS: u16 = 5;
 /// This share of the landmarks' weight must be exceeded to tell two validators apart. It is above
-/// what liars hold, also of nearly every sample (`journal/decisions/leader-placement.md`).
+/// what false reporters hold, also of nearly every sample (`journal/decisions/leader-placement.md`).
 const SEPARATION_BASIS_POINTS: u16 = 4000;
 
 /// A round trip or a score, and its weight.

@@ -1,4 +1,7 @@
 //! The store's transaction type and its result.
+//!
+//! A write has up to 512 operations, a key 256 bytes and a value 8 KiB. The keys `balance/ACCOUNT`
+//! are read-only.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::StateMap;

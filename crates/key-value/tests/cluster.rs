@@ -126,11 +126,19 @@ async fn a_write_is_refused_until_the_running_chain_has_activated_version_6() ->
     assert_eq!(error.get_code(), Some(ErrorCode::Refused));
     assert!(error.to_string().contains("needs protocol version 6"), "{error}");
 
-    // The first freeze may precede the announcements.
     let activate = async {
         while let epoch = node.client.get_current_epoch().await?
             && epoch.protocol_version < ProtocolVersion::V6
         {
+            // A freeze selects the version only after the announcements, which expire with their epoch.
+            while node
+                .client
+                .get_status()
+                .await?
+                .protocol
+                .and_then(|status| status.upgrade)
+                .is_none_or(|upgrade| upgrade.upgraded_stake < upgrade.required_stake)
+            {}
             for owner_index in 0..3 {
                 let vote =
                     Action::Vote { proposal: Proposal::FreezeNow { epoch: epoch.epoch }.into() };

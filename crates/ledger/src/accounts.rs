@@ -90,10 +90,19 @@ impl Accounts {
         self.balances.visit_items(indices, |_, row| _ = std::hint::black_box(*row));
     }
 
-    /// Like [`Accounts::touch_accounts`], but only for [`Accounts::has_account`].
-    pub fn touch_ids<'a>(&self, accounts: impl Iterator<Item = &'a AccountId>) {
-        let indices = self.index.read().list_candidates(accounts.map(|account| &account.0));
-        self.balances.touch_account_ids(&indices);
+    /// Returns true only if each of `accounts` exists and has `min_balance`. It may fail for an account
+    /// whose fingerprint another one has. The memory accesses overlap, and the cache must be empty.
+    pub fn have_balances(&self, accounts: &[&AccountId], min_balance: Amount) -> bool {
+        let indices = self.index.read().list_candidates(accounts.iter().map(|account| &account.0));
+        if indices.len() < accounts.len() || !self.balances.has_accounts_at(&indices, accounts) {
+            return false;
+        }
+        let mut are_sufficient = true;
+        if min_balance.0 > 0 {
+            self.balances
+                .visit_items(indices, |_, (_, balance)| are_sufficient &= *balance >= min_balance);
+        }
+        are_sufficient
     }
 
     pub fn flush_cache(&mut self) {

@@ -3,6 +3,9 @@
 //! While the chain has a fee, every entry is paid for: from a validator's allowance of free
 //! entries, or else from its sender's balance. A transaction that can be paid by neither gets no
 //! entry.
+//!
+//! An acceptance of ownership counts against its sender's free entries. An operator key that has
+//! used its part of them pays from its own balance.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;

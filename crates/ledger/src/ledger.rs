@@ -155,6 +155,16 @@ impl StakeFunds for Accounts {
 }
 
 impl Admission for Ledger {
+    /// Covers only transfers.
+    fn are_accepted(&self, context: &ExecutionContext, transactions: &[&Transaction]) -> bool {
+        let senders = transactions.iter().map(|transaction| &transaction.body.sender);
+        self.accounts.have_balances(&Vec::from_iter(senders), context.parameters.transaction_fee)
+            && transactions.iter().all(|Transaction { body, .. }| {
+                matches!(body.action, Action::Transfer { .. })
+                    && self.check_account_creation(context, &body.action).is_ok()
+            })
+    }
+
     /// Covers only transfers. Other actions may be free, and their number in a block is limited.
     fn get_spending(&self, context: &ExecutionContext, body: &TransactionBody) -> Option<Spending> {
         let (Action::Transfer { recipient, amount, .. }, fee @ 1..) =
@@ -174,11 +184,6 @@ impl Admission for Ledger {
     }
 
     fn prefetch_spendings(&self, context: &ExecutionContext, transactions: &[&Transaction]) {
-        if context.parameters.transaction_fee.0 == 0 {
-            return self
-                .accounts
-                .touch_ids(transactions.iter().map(|transaction| &transaction.body.sender));
-        }
         let has_account_fee = self.find_account_fee(context).is_some();
         let accounts =
             transactions.iter().flat_map(|Transaction { body, .. }| match &body.action {

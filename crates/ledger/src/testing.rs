@@ -23,8 +23,12 @@ pub fn derive_account(seed: u64) -> AccountId {
     PublicKey(hash_parts(&[b"account", &seed.to_le_bytes()]).0)
 }
 
+pub fn derive_key_seed(seed: u64) -> [u8; 32] {
+    hash_parts(&[b"keys", &seed.to_le_bytes()]).0
+}
+
 pub fn derive_keys(seed: u64) -> OnlineKeys {
-    OnlineKeys::from_seed(&hash_parts(&[b"keys", &seed.to_le_bytes()]).0)
+    OnlineKeys::from_seed(&derive_key_seed(seed))
 }
 
 /// Accounts `0..account_count`, each with [`GENESIS_BALANCE`].

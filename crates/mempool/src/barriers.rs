@@ -9,19 +9,25 @@ use std::time::Duration;
 use handoff_types::{Barrier, Randomness, planted_bug};
 
 use crate::item::ItemId;
-use crate::{Item, Mempool};
+use crate::{Conditions, Item, Mempool};
 
 /// Counts this process's barriers, from 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct BarrierIndex(u64);
 
 /// One of this node's barriers.
-#[derive(Clone, Copy)]
-struct OwnBarrier {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OwnBarrier {
     index: BarrierIndex,
     /// The last read that arrived before the barrier was sampled.
     last_read_id: Option<u64>,
     barrier: Barrier,
+}
+
+impl OwnBarrier {
+    pub fn get_nonce(&self) -> Barrier {
+        self.barrier
+    }
 }
 
 #[derive(Default)]
@@ -30,7 +36,10 @@ pub struct Barriers {
     outstanding: VecDeque<OwnBarrier>,
     next_index: BarrierIndex,
     completed_index: Option<BarrierIndex>,
+    /// The newest barrier that the validators' locks have confirmed before its commit.
+    confirmed_index: Option<BarrierIndex>,
     last_read_id: Option<u64>,
+    last_served_read_id: Option<u64>,
     is_requested: bool,
     next_sample_at: Duration,
 }
@@ -49,6 +58,21 @@ impl Barriers {
 
     pub(crate) fn is_complete(&self, index: BarrierIndex) -> bool {
         Some(index) <= self.completed_index
+    }
+
+    pub(crate) fn is_confirmed(&self, index: BarrierIndex) -> bool {
+        Some(index) <= self.confirmed_index
+    }
+
+    /// Returns the newest barrier that has not committed.
+    pub fn get_newest(&self) -> Option<OwnBarrier> {
+        self.outstanding.back().copied()
+    }
+
+    /// Returns the last read of `barrier`, unless another barrier has served it.
+    fn serve_reads(&mut self, barrier: OwnBarrier) -> Option<u64> {
+        let read_id = barrier.last_read_id.filter(|id| Some(*id) > self.last_served_read_id)?;
+        Some(*self.last_served_read_id.insert(read_id))
     }
 }
 
@@ -95,7 +119,15 @@ impl Mempool {
         }
         let newest = completed.last()?;
         self.barriers.completed_index = Some(newest.index);
-        newest.last_read_id
+        self.barriers.serve_reads(*newest)
+    }
+
+    /// Records that the state has every block that had committed before `barrier` was sampled, and
+    /// returns the barrier's last read. It stays in the stream, which measures the leader by it.
+    pub fn confirm_barrier(&mut self, barrier: OwnBarrier, conditions: Conditions) -> Option<u64> {
+        self.barriers.confirmed_index = self.barriers.confirmed_index.max(Some(barrier.index));
+        self.admit_after_barriers(conditions);
+        self.barriers.serve_reads(barrier)
     }
 
     /// Adds a barrier that nothing waits for, to see how long it takes.

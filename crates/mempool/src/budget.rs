@@ -194,12 +194,13 @@ impl FeeBudget {
             return Vec::new();
         }
         state.prefetch_spendings(&Vec::from_iter(transactions));
-        let are_executable = Vec::from_iter(transactions.iter().zip(digests).map(
-            |(Transaction { body, .. }, digest)| {
-                body.expires_at_ms > time_ms
-                    && state.find_position(&body.build_id(digest)).is_none()
-            },
-        ));
+        let ids =
+            transactions.iter().zip(digests).map(|(other, digest)| other.body.build_id(digest));
+        let ids = Vec::from_iter(ids);
+        let are_new = state.are_ids_new(&ids);
+        let are_executable = Vec::from_iter(transactions.iter().zip(&ids).map(|(other, id)| {
+            other.body.expires_at_ms > time_ms && (are_new || state.find_position(id).is_none())
+        }));
         for Transaction { body, .. } in transactions {
             std::hint::black_box(self.debits.get_sum((&body.sender).into()));
         }

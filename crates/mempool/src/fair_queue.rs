@@ -1,11 +1,14 @@
 //! A queue that serves its lanes in turn, so that no peer can delay another's items.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use foldhash::HashMap;
-use handoff_types::PublicKey;
+use handoff_types::{PublicKey, Transaction};
 
-use crate::{Class, FlowTuning};
+use crate::item::Weights;
+use crate::lane::Lane;
+use crate::{Batch, Class, FlowTuning};
 
 /// What a peer asks this node to do with a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -28,62 +31,6 @@ pub struct Route {
 
 pub type LaneId = (Route, Class);
 
-/// A lane grows and shrinks by this many values, so it never copies one. The chunks are small enough
-/// for the allocator to reuse memory that is still in the CPU cache.
-const CHUNK_LENGTH: usize = 64;
-
-/// A first-in, first-out queue of values with their weights.
-pub(crate) struct Lane<T> {
-    /// No chunk is empty.
-    chunks: VecDeque<VecDeque<(T, usize)>>,
-    value_count: usize,
-    bytes: usize,
-}
-
-impl<T> Default for Lane<T> {
-    fn default() -> Self {
-        Self { chunks: VecDeque::new(), value_count: 0, bytes: 0 }
-    }
-}
-
-impl<T> Lane<T> {
-    pub fn count_values(&self) -> usize {
-        self.value_count
-    }
-
-    /// At most `max_count` values arrive together with this one, which is among them.
-    fn push_value(&mut self, value: T, weight: usize, max_count: usize) {
-        if self.chunks.back().is_none_or(|chunk| chunk.len() == chunk.capacity()) {
-            let capacity = max_count.max(self.value_count).clamp(1, CHUNK_LENGTH);
-            self.chunks.push_back(VecDeque::with_capacity(capacity));
-        }
-        self.chunks.back_mut().expect("the lane has a chunk").push_back((value, weight));
-        self.value_count += 1;
-        self.bytes += weight;
-    }
-
-    #[inline]
-    pub fn pop_if(&mut self, predicate: impl FnOnce(&T) -> bool) -> Option<T> {
-        let chunk = self.chunks.front_mut()?;
-        let (value, weight) = chunk.pop_front_if(|(value, _)| predicate(value))?;
-        if chunk.is_empty() {
-            self.chunks.pop_front();
-        }
-        self.value_count -= 1;
-        self.bytes -= weight;
-        Some(value)
-    }
-
-    /// Keeps the memory of a short lane proportional to its values.
-    fn release_capacity(&mut self) {
-        if self.value_count < CHUNK_LENGTH / 4 {
-            let sparse = self.chunks.iter_mut().filter(|chunk| chunk.capacity() > 4 * chunk.len());
-            sparse.for_each(VecDeque::shrink_to_fit);
-            self.chunks.shrink_to(2 * self.chunks.len());
-        }
-    }
-}
-
 /// A lane may always hold `reserved_bytes`, and more while its group holds under `shared_bytes`.
 #[derive(Clone, Copy)]
 pub(crate) struct Capacity {
@@ -105,47 +52,46 @@ pub(crate) struct FairQueue<T> {
     /// The groups are indexed by [`Route::is_staked`].
     groups: [Group; 2],
     turn_count: usize,
-    value_count: usize,
+    item_count: usize,
 }
 
-impl<T> FairQueue<T> {
+impl<T: AsRef<Transaction>> FairQueue<T> {
     pub fn new(tuning: FlowTuning) -> Self {
         Self {
             tuning,
             lanes: HashMap::default(),
             groups: Default::default(),
             turn_count: 0,
-            value_count: 0,
+            item_count: 0,
         }
     }
 
-    pub fn count_values(&self) -> usize {
-        self.value_count
+    pub fn count_items(&self) -> usize {
+        self.item_count
     }
 
     /// Returns at least 1.
     pub fn get_mean_weight(&self) -> usize {
         let bytes: usize = self.groups.iter().map(|group| group.bytes).sum();
-        (bytes / self.value_count.max(1)).max(1)
+        (bytes / self.item_count.max(1)).max(1)
     }
 
     pub fn count_lanes(&self) -> usize {
         self.lanes.len()
     }
 
-    /// Pushes a batch of values with their positive weights, and drops those beyond `capacity`.
-    pub fn push_values(
-        &mut self,
-        id: LaneId,
-        values: impl Iterator<Item = (T, usize)>,
-        capacity: Capacity,
-    ) {
+    /// Appends `batch` to its lane, and drops the items beyond `capacity`.
+    pub fn push_batch(&mut self, batch: Batch<T>, capacity: Capacity, now: Duration) {
+        if batch.barriers.is_empty() && batch.transactions.is_empty() {
+            return;
+        }
+        let id = batch.lane_id;
         let group = &mut self.groups[usize::from(id.0.is_staked)];
-        let lane = self.lanes.entry(id).or_default();
-        let initial_bytes = lane.bytes;
+        let lane = self.lanes.entry(id).or_insert_with(|| Lane::new(Weights::new(&self.tuning)));
+        let (initial_bytes, initial_count) = (lane.count_bytes(), lane.count_items());
         let Capacity { mut reserved_bytes, mut shared_bytes } = capacity;
         if !id.0.is_staked {
-            // These lanes are many, so each is sure of only one value, and not of a large one.
+            // These lanes are many, so each is sure of only one item, and not of a large one.
             (reserved_bytes, shared_bytes) = (
                 usize::from(id.1 != Class::Large),
                 shared_bytes / self.tuning.unstaked_share_divisor,
@@ -157,16 +103,10 @@ impl<T> FairQueue<T> {
         let free_bytes = shared_bytes.saturating_sub(group.bytes);
         let max_bytes =
             (initial_bytes + free_bytes).min(self.tuning.max_lane_bytes).max(reserved_bytes);
-        let max_count = values.size_hint().1.unwrap_or(0);
-        for (index, (value, weight)) in values.enumerate() {
-            if lane.bytes < max_bytes {
-                lane.push_value(value, weight, max_count.saturating_sub(index));
-                self.value_count += 1;
-            }
-        }
-        group.bytes += lane.bytes - initial_bytes;
-        lane.release_capacity();
-        if lane.value_count == 0 {
+        lane.push_batch(batch, max_bytes, now);
+        self.item_count += lane.count_items() - initial_count;
+        group.bytes += lane.count_bytes() - initial_bytes;
+        if lane.count_items() == 0 {
             self.lanes.remove(&id);
         } else if initial_bytes == 0 {
             group.lane_ids.push_back(id);
@@ -202,7 +142,7 @@ impl<T> FairQueue<T> {
         }
     }
 
-    /// Returns the result of `visit_lane`, and whether it removed a value.
+    /// Returns the result of `visit_lane`, and whether it removed an item.
     fn visit_next_lane<R>(
         &mut self,
         group_index: usize,
@@ -211,12 +151,12 @@ impl<T> FairQueue<T> {
         let group = &mut self.groups[group_index];
         let id = group.lane_ids.pop_front().expect("the group has a lane");
         let lane = self.lanes.get_mut(&id).expect("each id in a group has a lane");
-        let (initial_bytes, initial_count) = (lane.bytes, lane.value_count);
+        let (initial_bytes, initial_count) = (lane.count_bytes(), lane.count_items());
         let result = visit_lane(id, lane);
-        self.value_count -= initial_count - lane.value_count;
-        let removed_bytes = initial_bytes - lane.bytes;
+        self.item_count -= initial_count - lane.count_items();
+        let removed_bytes = initial_bytes - lane.count_bytes();
         group.bytes -= removed_bytes;
-        if lane.value_count == 0 {
+        if lane.count_items() == 0 {
             self.lanes.remove(&id);
         } else {
             lane.release_capacity();

@@ -4,20 +4,20 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_types::limits::MAX_STAKE_CHANGES_PER_BLOCK;
 use handoff_types::merkle::hash_leaf;
 use handoff_types::{
-    Action, Barrier, HashedTransaction, Transaction, TransactionId, VerifiedTransaction,
-    get_encoded_size, planted_bug,
+    Barrier, HashedTransaction, Transaction, TransactionId, TransactionKind, VerifiedTransaction,
+    get_encoded_size, planted_bug, read_list,
 };
 
 use crate::{CommittedState, FlowTuning, Resolution};
 
 /// A barrier occupies as much memory as a transfer, so it is charged almost as much.
-const BARRIER_WEIGHT: usize = 128;
+pub(crate) const BARRIER_WEIGHT: usize = 128;
 
 /// This is about one lane's share of the smallest block with 150 validators.
 const MAX_SMALL_WEIGHT: usize = 1 << 10;
 
-/// The cache misses of fewer transactions cost less than a prefetch.
-const MIN_PREFETCH_COUNT: usize = 8;
+/// Fewer transactions are checked sooner one at a time than together.
+const MIN_BATCH_CHECK_COUNT: usize = 8;
 
 /// A request for space in a block.
 #[derive(Clone, Debug)]
@@ -69,11 +69,11 @@ pub enum Class {
 
 impl Class {
     pub(crate) fn from_transaction(transaction: &Transaction) -> Self {
-        match &transaction.body.action {
-            Action::Application { .. } if transaction.compute_weight() > MAX_SMALL_WEIGHT => {
+        match transaction.get_kind() {
+            TransactionKind::Application if transaction.compute_weight() > MAX_SMALL_WEIGHT => {
                 Self::Large
             }
-            action if action.is_stake_change() => Self::StakeChange,
+            TransactionKind::System(_) => Self::StakeChange,
             _ => Self::Transfer,
         }
     }
@@ -102,18 +102,49 @@ impl Identified for &VerifiedTransaction {
     }
 }
 
-/// Loads what [`Item::check_validity`] reads for `transactions` into the CPU caches.
-pub(crate) fn prefetch_validity<'a, T: AsRef<Transaction> + 'a>(
+/// Returns true only if [`Item::check_validity`] accepts each of `transactions`, which is several times
+/// faster than asking it. After false, the state that it reads is in the CPU caches.
+pub(crate) fn are_all_valid<'a, T: AsRef<Transaction> + 'a>(
     state: &dyn CommittedState,
     transactions: impl ExactSizeIterator<Item = &'a T>,
-) where
+) -> bool
+where
     &'a T: Identified,
 {
-    if transactions.len() >= MIN_PREFETCH_COUNT {
-        let (ids, transactions): (Vec<_>, Vec<_>) =
-            transactions.map(|transaction| (transaction.get_id(), T::as_ref(transaction))).unzip();
-        state.prefetch_positions(&ids);
-        state.prefetch_spendings(&transactions);
+    if transactions.len() < MIN_BATCH_CHECK_COUNT {
+        return false;
+    }
+    let (ids, transactions): (Vec<_>, Vec<_>) =
+        transactions.map(|transaction| (transaction.get_id(), T::as_ref(transaction))).unzip();
+    let (are_new, are_accepted) = (state.are_ids_new(&ids), state.are_accepted(&transactions));
+    // The time is read after the ids, which the replay window forgets as it advances.
+    let time_ms = state.get_chain_time_ms();
+    are_new && are_accepted && ids.iter().all(|id| id.get_expiry_ms() > time_ms)
+}
+
+/// The bytes that credits, quotas and queue limits charge for an item. A stake change is charged its
+/// share of the smallest block, since their number in a block is limited.
+#[derive(Clone, Copy)]
+pub(crate) struct Weights {
+    stake_change_bytes: usize,
+}
+
+impl Weights {
+    pub fn new(tuning: &FlowTuning) -> Self {
+        Self { stake_change_bytes: tuning.min_block_bytes / MAX_STAKE_CHANGES_PER_BLOCK }
+    }
+
+    #[inline]
+    pub fn weigh_transaction(self, transaction: &Transaction) -> usize {
+        match transaction.body.action.is_stake_change() {
+            true => self.stake_change_bytes,
+            false => transaction.compute_weight(),
+        }
+    }
+
+    #[inline]
+    pub fn weigh_item<T: AsRef<Transaction>>(self, item: &Item<T>) -> usize {
+        item.get_transaction().map_or(BARRIER_WEIGHT, |other| self.weigh_transaction(other))
     }
 }
 
@@ -169,13 +200,9 @@ impl<T: AsRef<Transaction>> Item<T> {
         }
     }
 
-    /// Returns the bytes that credits, quotas and queue limits charge for the item. A stake change
-    /// is charged its share of the smallest block, since their number in a block is limited.
+    /// See [`Weights`].
     pub(crate) fn compute_weight(&self, tuning: &FlowTuning) -> usize {
-        match self.get_class(false) {
-            Class::StakeChange => tuning.min_block_bytes / MAX_STAKE_CHANGES_PER_BLOCK,
-            _ => self.get_transaction().map_or(BARRIER_WEIGHT, Transaction::compute_weight),
-        }
+        Weights::new(tuning).weigh_item(self)
     }
 }
 
@@ -185,6 +212,8 @@ pub struct Segment {
     pub barriers: Vec<Barrier>,
     /// The transactions of [`Class::Urgent`].
     pub urgent: Vec<Transaction>,
+    /// The limit of a message bounds the length.
+    #[borsh(deserialize_with = "read_list::<_, { usize::MAX }>")]
     pub transactions: Vec<Transaction>,
 }
 

@@ -3,7 +3,7 @@
 //! A stream visits its items in that order too, so the CPU's prefetcher hides the cache misses that
 //! a separate allocation for each value would cause.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
 use std::ops::Index;
 
 use foldhash::HashMap;
@@ -13,13 +13,17 @@ use crate::item::ItemId;
 pub(crate) struct ItemTable<T> {
     slot_indices: HashMap<ItemId, u32>,
     slots: Vec<Option<T>>,
-    /// The indices of the empty slots, in the order in which they were vacated.
-    free_indices: VecDeque<u32>,
+    /// The indices of the empty slots that are used next, in decreasing order.
+    free_indices: Vec<u32>,
+    /// The indices of the other empty slots. Reusing them in the order in which they were vacated would
+    /// shuffle the slots a little more in each pass.
+    vacated_indices: Vec<u32>,
 }
 
 impl<T> Default for ItemTable<T> {
     fn default() -> Self {
-        Self { slot_indices: HashMap::default(), slots: Vec::new(), free_indices: VecDeque::new() }
+        let (slot_indices, slots, free_indices, vacated_indices) = Default::default();
+        Self { slot_indices, slots, free_indices, vacated_indices }
     }
 }
 
@@ -43,7 +47,11 @@ impl<T> ItemTable<T> {
 
     pub fn get_or_insert_with(&mut self, id: ItemId, create_value: impl FnOnce() -> T) -> &mut T {
         let index = *self.slot_indices.entry(id).or_insert_with(|| {
-            self.free_indices.pop_front().unwrap_or_else(|| {
+            if self.free_indices.is_empty() {
+                std::mem::swap(&mut self.free_indices, &mut self.vacated_indices);
+                self.free_indices.sort_unstable_by_key(|index| Reverse(*index));
+            }
+            self.free_indices.pop().unwrap_or_else(|| {
                 self.slots.push(None);
                 (self.slots.len() - 1).try_into().expect("a stream has fewer than 2^32 items")
             })
@@ -54,11 +62,12 @@ impl<T> ItemTable<T> {
     pub fn remove(&mut self, id: &ItemId) -> Option<T> {
         let index = self.slot_indices.remove(id)?;
         let value = self.slots[index as usize].take();
-        self.free_indices.push_back(index);
+        self.vacated_indices.push(index);
         // A light load then uses only the first slots, whatever the previous peak was.
         if self.slot_indices.is_empty() {
             self.slots.clear();
             self.free_indices.clear();
+            self.vacated_indices.clear();
         }
         value
     }

@@ -8,9 +8,11 @@ mod barriers;
 mod budget;
 mod fair_queue;
 mod full_queue;
+mod in_flight;
 mod inclusion;
 mod item;
 mod item_table;
+mod lane;
 mod logged_debits;
 mod notices;
 mod proposed;
@@ -32,11 +34,11 @@ use handoff_types::{
 };
 
 use barriers::BarrierIndex;
-pub use barriers::Barriers;
+pub use barriers::{Barriers, OwnBarrier};
 pub use fair_queue::{LaneId, Purpose, Route};
 pub use full_queue::FullQueue;
 pub use inclusion::{BlockArrivals, InclusionBound, InclusionTimer, Lateness};
-use item::prefetch_validity;
+use item::are_all_valid;
 pub use item::{Class, Item, Segment};
 pub use stream::InclusionReport;
 pub use tuning::FlowTuning;
@@ -104,8 +106,15 @@ pub trait CommittedState {
         None
     }
 
-    /// See [`handoff_chain::ChainReader::prefetch_positions`].
-    fn prefetch_positions(&self, _ids: &[TransactionId]) {}
+    /// Whether [`CommittedState::find_position`] knows none of `ids`.
+    fn are_ids_new(&self, ids: &[TransactionId]) -> bool {
+        ids.iter().all(|id| self.find_position(id).is_none())
+    }
+
+    /// Returns true only if [`CommittedState::check_transaction`] accepts each of `transactions`.
+    fn are_accepted(&self, transactions: &[&Transaction]) -> bool {
+        transactions.iter().all(|transaction| self.check_transaction(transaction).is_ok())
+    }
 
     /// See [`handoff_chain::Admission::prefetch_spendings`].
     fn prefetch_spendings(&self, _transactions: &[&Transaction]) {}
@@ -127,6 +136,8 @@ pub struct Conditions<'a> {
     pub state: &'a dyn CommittedState,
     /// Whether this node has recovered and follows the chain.
     pub is_current: bool,
+    /// Whether this node executes so late under load that another would respond much sooner.
+    pub is_behind: bool,
     /// The chain time of a block that this node would propose now.
     pub time_ms: u64,
     /// A transaction that expires within this time may do so before its payload is proposed.
@@ -171,6 +182,17 @@ impl Conditions<'_> {
         let max_bytes = if self.is_staked { usize::MAX } else { tuning.max_unstaked_credit_bytes };
         self.get_base_credit(tuning).min(max_bytes)
     }
+}
+
+/// What is known of a submitted transaction before its admission.
+#[derive(Clone, Copy, Default)]
+struct PriorChecks {
+    /// Whether a barrier that was sampled after the submission has committed.
+    follows_barrier: bool,
+    /// Whether [`Item::check_validity`] is known to accept it.
+    is_valid: bool,
+    /// The decision of [`stream::Stream::check_batch_capacity`].
+    has_batch_capacity: Option<bool>,
 }
 
 pub struct Mempool {
@@ -246,11 +268,7 @@ impl Mempool {
         transactions: Vec<VerifiedTransaction>,
         conditions: Conditions,
     ) {
-        prefetch_validity(conditions.state, transactions.iter());
-        for transaction in transactions {
-            self.admit_transaction(self.next_sequence, transaction, false, None, conditions);
-            self.next_sequence += 1;
-        }
+        self.admit_transactions(transactions, None, conditions);
     }
 
     /// Like [`Mempool::submit_transactions`], but the queue has capacity for all new transfers or for none,
@@ -262,31 +280,30 @@ impl Mempool {
     ) -> Option<FullQueue> {
         let decision =
             self.stream.check_batch_capacity(&transactions, self.max_pending_count, conditions);
-        let has_capacity = decision.as_ref().map(Result::is_ok);
-        if has_capacity != Some(false) {
-            prefetch_validity(conditions.state, transactions.iter());
-        }
-        for transaction in transactions {
-            self.admit_transaction(
-                self.next_sequence,
-                transaction,
-                false,
-                has_capacity,
-                conditions,
-            );
-            self.next_sequence += 1;
-        }
+        self.admit_transactions(transactions, decision.as_ref().map(Result::is_ok), conditions);
         decision?.err()
     }
 
-    /// `follows_barrier` says whether a barrier that was sampled after the submission has committed.
-    /// `has_batch_capacity` is the decision of [`stream::Stream::check_batch_capacity`].
+    fn admit_transactions(
+        &mut self,
+        transactions: Vec<VerifiedTransaction>,
+        has_batch_capacity: Option<bool>,
+        conditions: Conditions,
+    ) {
+        let is_valid = are_all_valid(conditions.state, transactions.iter());
+        let checks = PriorChecks { follows_barrier: false, is_valid, has_batch_capacity };
+        self.admissions.reserve(transactions.len());
+        for transaction in transactions {
+            self.admit_transaction(self.next_sequence, transaction, checks, conditions);
+            self.next_sequence += 1;
+        }
+    }
+
     fn admit_transaction(
         &mut self,
         sequence: u64,
         transaction: VerifiedTransaction,
-        follows_barrier: bool,
-        has_batch_capacity: Option<bool>,
+        PriorChecks { follows_barrier, is_valid, has_batch_capacity }: PriorChecks,
         conditions: Conditions,
     ) {
         let Conditions { state, is_current, max_expiry_ms, .. } = conditions;
@@ -297,7 +314,8 @@ impl Mempool {
             // Chain time does not advance until the leaders with slow clocks have been replaced.
             true => is_too_late && validity.is_ok() && conditions.has_recent_head(),
         };
-        let result = match (item.check_validity(state), item) {
+        let validity = if is_valid { Ok(()) } else { item.check_validity(state) };
+        let result = match (validity, item) {
             (Err(duplicate @ Resolution::Duplicate { .. }), _) => Err(duplicate),
             _ if !is_current => Err(Resolution::Stale),
             _ if id.get_expiry_ms() > max_expiry_ms => Err(Resolution::ExpiryTooFar),
@@ -343,7 +361,7 @@ impl Mempool {
         &mut self,
         conditions: Conditions,
     ) -> (Vec<(Class, Item)>, Option<Duration>) {
-        if self.stream.find_sendable_class(conditions).is_none() {
+        if !self.stream.has_sendable(conditions) {
             return (Vec::new(), None);
         }
         if conditions.now < self.next_batch_at {

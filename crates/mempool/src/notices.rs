@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use handoff_types::limits::MAX_BARRIERS_PER_BLOCK;
-use handoff_types::{AccountId, Barrier, Payload};
+use handoff_types::{AccountId, Barrier, Payload, Transaction};
 
 use crate::Item;
 
@@ -61,7 +61,7 @@ impl ExhaustedSenders {
     }
 
     /// Whether `item` is a transfer whose sender's transfers were dropped at `since` or later.
-    pub fn is_dropped(&self, item: &Item, since: Duration) -> bool {
+    pub fn is_dropped<T: AsRef<Transaction>>(&self, item: &Item<T>, since: Duration) -> bool {
         let Some(body) = item.get_transaction().map(|transaction| &transaction.body) else {
             return false;
         };

@@ -6,10 +6,10 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
-use handoff_types::{Block, Epoch, Header, ReconfigurationCommand, Round};
+use handoff_types::{Block, Epoch, Header, ReconfigurationCommand, Round, VerifiedTransaction};
 
-use crate::Item;
 use crate::item::ItemId;
+use crate::{Batch, Item};
 
 /// Past this, blocks are not recorded. It is twice the transfers of a voter's window.
 const MAX_ID_COUNT: usize = 1 << 18;
@@ -55,19 +55,35 @@ impl ProposedBlocks {
         self.find_id(id) == Some(true)
     }
 
-    /// Keeps `item` with the newest block that contains it, in case that block is orphaned. Returns
-    /// the item if there is no such block.
-    pub fn hold_item(&mut self, item: Item) -> Option<Item> {
+    /// Keeps `item` with the newest block that contains it, in case that block is orphaned.
+    pub fn hold_item(&mut self, item: Item) {
         let id = &item.get_id();
         for ProposedBlock { ids, held_items, .. } in self.blocks.iter_mut().rev() {
+            let id_count = ids.len();
             if let Some(is_held) = ids.get_mut(id) {
                 if !std::mem::replace(is_held, true) {
+                    // A standby holds nearly all items of a block. Few reallocations copy few of them.
+                    if held_items.len() == held_items.capacity() {
+                        let count = (15 * held_items.len()).clamp(1, id_count - held_items.len());
+                        held_items.reserve_exact(count);
+                    }
                     held_items.push(item);
                 }
-                return None;
+                return;
             }
         }
-        Some(item)
+    }
+
+    /// Moves the items of `batch` that a block contains to [`ProposedBlocks::hold_item`].
+    pub fn hold_items(
+        &mut self,
+        Batch { barriers, transactions, .. }: &mut Batch<VerifiedTransaction>,
+    ) {
+        let barriers = barriers.extract_if(.., |barrier| self.contains(&(*barrier).into()));
+        let transactions =
+            transactions.extract_if(.., |other| self.contains(&other.get_id().into()));
+        let items = barriers.map(Item::Barrier).chain(transactions.map(Item::Transaction));
+        Vec::from_iter(items).into_iter().for_each(|item| self.hold_item(item));
     }
 
     pub fn has_block(&self, header: &Header) -> bool {

@@ -10,19 +10,17 @@ use foldhash::HashSet;
 use handoff_types::limits::{
     MAX_KEY_PROOFS_PER_BLOCK, MAX_STAKE_CHANGES_PER_BLOCK, MAX_TRANSACTION_BYTES,
 };
-use handoff_types::{Barrier, Hash, Payload, Transaction, get_encoded_size};
+use handoff_types::{Barrier, Hash, Payload, Transaction, VerifiedTransaction, get_encoded_size};
 
 use crate::budget::FeeBudget;
 use crate::fair_queue::{Capacity, FairQueue};
+use crate::lane::Lane;
 use crate::notices::{ExhaustedSenders, MAX_STREAM_BARRIERS, append_notices};
 use crate::proposed::ProposedBlocks;
-use crate::{Class, CommittedState, Conditions, FlowTuning, Item, LaneId};
+use crate::{Batch, Class, CommittedState, Conditions, FlowTuning, Item};
 
-struct QueuedItem {
-    item: Item,
-    /// No block that had arrived before this time has the item.
-    queued_at: Duration,
-}
+/// The most transactions of a lane that one look-up in the replay window covers.
+const MAX_LOOKAHEAD_COUNT: usize = 64;
 
 /// What decides whether a queued item is already in a block, and whether its fee is paid.
 pub(crate) struct KnownBlocks<'a> {
@@ -36,10 +34,10 @@ pub(crate) struct KnownBlocks<'a> {
 pub(crate) struct ProposalQueue {
     tuning: FlowTuning,
     /// Stake changes take turns among themselves, since their number in a block is limited.
-    stake_changes: FairQueue<QueuedItem>,
-    others: FairQueue<QueuedItem>,
+    stake_changes: FairQueue<VerifiedTransaction>,
+    others: FairQueue<VerifiedTransaction>,
     /// Large items do so too, since one turn of each of their lanes can take many blocks.
-    large: FairQueue<QueuedItem>,
+    large: FairQueue<VerifiedTransaction>,
 }
 
 impl ProposalQueue {
@@ -49,36 +47,32 @@ impl ProposalQueue {
     }
 
     pub fn count_items(&self) -> usize {
-        self.stake_changes.count_values() + self.others.count_values() + self.large.count_values()
+        self.stake_changes.count_items() + self.others.count_items() + self.large.count_items()
     }
 
-    /// Queues `items` as far as they are within `capacity`. None may be in a block that has arrived.
-    pub fn add_items(
+    /// Queues `batch` as far as it is within `capacity`. No item may be in a block that has arrived, so
+    /// no block that arrived before an item was queued has it.
+    pub fn add_batch(
         &mut self,
-        lane_id: LaneId,
-        items: impl Iterator<Item = Item>,
+        batch: Batch<VerifiedTransaction>,
         capacity: Capacity,
         now: Duration,
     ) {
-        let queue = match lane_id.1 {
+        let queue = match batch.lane_id.1 {
             Class::StakeChange => &mut self.stake_changes,
             Class::Large => &mut self.large,
             _ => &mut self.others,
         };
-        let weigh_item = |item: Item| {
-            let weight = item.compute_weight(&self.tuning);
-            (QueuedItem { item, queued_at: now }, weight)
-        };
-        queue.push_values(lane_id, items.map(weigh_item), capacity);
+        queue.push_batch(batch, capacity, now);
     }
 
     /// Moves the items at the front of each lane to the uncommitted blocks that have them.
     pub fn remove_proposed(&mut self, proposed: &mut ProposedBlocks) {
         for queue in [&mut self.stake_changes, &mut self.others, &mut self.large] {
             queue.visit_lanes(|_, lane| {
-                while let Some(QueuedItem { item, .. }) = lane.pop_if(|queued| {
-                    proposed.contains_since(&queued.item.get_id(), queued.queued_at)
-                }) {
+                while let Some(item) = lane
+                    .pop_if(|item, queued_at| proposed.contains_since(&item.get_id(), queued_at))
+                {
                     proposed.hold_item(item);
                 }
             });
@@ -93,10 +87,10 @@ impl ProposalQueue {
         exhausted_senders: &ExhaustedSenders,
         min_queued_at: Duration,
     ) {
-        let is_obsolete = |queued: &QueuedItem| match &queued.item {
-            Item::Barrier(_) => queued.queued_at < min_queued_at,
+        let is_obsolete = |item: Item<&VerifiedTransaction>, queued_at| match item {
+            Item::Barrier(_) => queued_at < min_queued_at,
             transaction => {
-                exhausted_senders.is_dropped(transaction, queued.queued_at)
+                exhausted_senders.is_dropped(&transaction, queued_at)
                     || transaction.check_validity(state).is_err()
             }
         };
@@ -120,7 +114,7 @@ impl ProposalQueue {
         let mut free_bytes = max_bytes.saturating_sub(get_encoded_size(payload));
         // Large items come first and last. At first they leave half of the block, and `min_block_bytes`.
         let mut reserved_bytes = 0;
-        if self.large.count_values() > 0 {
+        if self.large.count_items() > 0 {
             free_bytes = free_bytes.max(self.tuning.min_block_bytes + MAX_TRANSACTION_BYTES);
             reserved_bytes = self.tuning.min_block_bytes.max(free_bytes / 2);
         }
@@ -141,31 +135,41 @@ impl ProposalQueue {
             let turn_bytes = self.tuning.min_block_bytes.div_ceil(queue.count_lanes().max(1));
             queue.serve_lanes(|_, lane| {
                 let (mut used_bytes, mut has_capacity) = (0, true);
+                let mut lookahead = Lookahead::default();
                 while used_bytes < turn_bytes
-                    && let Some(QueuedItem { item, queued_at }) =
-                        lane.pop_if(|QueuedItem { item, .. }| {
-                            has_capacity = count_block_bytes(item) + reserved_bytes <= free_bytes
-                                && digests.len() < max_count
-                                && count_key_proofs(item) <= free_proof_count;
-                            let is_barrier = matches!(item, Item::Barrier(_));
-                            has_capacity
-                                && !(is_barrier && payload.barriers.len() == MAX_STREAM_BARRIERS)
-                        })
+                    && let Some((item, queued_at)) = lane.get_front()
                 {
-                    let id = item.get_id();
+                    let (block_bytes, proof_count) =
+                        (count_block_bytes(&item), count_key_proofs(&item));
+                    has_capacity = block_bytes + reserved_bytes <= free_bytes
+                        && digests.len() < max_count
+                        && proof_count <= free_proof_count;
+                    let is_barrier = matches!(item, Item::Barrier(_));
+                    if !has_capacity
+                        || (is_barrier && payload.barriers.len() == MAX_STREAM_BARRIERS)
+                    {
+                        break;
+                    }
+                    let expected_count = (turn_bytes - used_bytes).div_ceil(block_bytes);
+                    let has_committed = queued_at <= committed_at
+                        && !is_barrier
+                        && !lookahead.is_front_new(lane, expected_count, state)
+                        && item.has_committed(state);
+                    let (id, item) =
+                        (item.get_id(), lane.pop_front().expect("the lane has an item"));
                     if proposed.contains_since(&id, queued_at) {
                         proposed.hold_item(item);
                         continue;
                     }
-                    if (queued_at <= committed_at && item.has_committed(state))
+                    if has_committed
                         || exhausted_senders.is_dropped(&item, queued_at)
                         || !ids.insert(id)
                     {
                         continue;
                     }
                     used_bytes += item.compute_weight(&self.tuning);
-                    free_bytes -= count_block_bytes(&item);
-                    free_proof_count -= count_key_proofs(&item);
+                    free_bytes -= block_bytes;
+                    free_proof_count -= proof_count;
                     match item {
                         Item::Barrier(barrier) => payload.barriers.push(barrier),
                         Item::Transaction(transaction) => {
@@ -190,10 +194,37 @@ impl ProposalQueue {
     }
 }
 
-fn count_key_proofs(item: &Item) -> usize {
+/// What the replay window says about the next transactions of a lane's first batch.
+#[derive(Default)]
+struct Lookahead {
+    remaining_count: usize,
+    are_new: bool,
+}
+
+impl Lookahead {
+    /// Returns true only if the first transaction of `lane` has not committed. The caller then removes
+    /// it, and will ask about `expected_count` transactions.
+    fn is_front_new(
+        &mut self,
+        lane: &Lane<VerifiedTransaction>,
+        expected_count: usize,
+        state: &dyn CommittedState,
+    ) -> bool {
+        if self.remaining_count == 0 {
+            let transactions =
+                lane.iter_front_transactions().take(expected_count.min(MAX_LOOKAHEAD_COUNT));
+            let ids = Vec::from_iter(transactions.map(VerifiedTransaction::get_id));
+            *self = Self { remaining_count: ids.len(), are_new: state.are_ids_new(&ids) };
+        }
+        self.remaining_count -= 1;
+        self.are_new
+    }
+}
+
+fn count_key_proofs(item: &Item<&VerifiedTransaction>) -> usize {
     usize::from(item.get_transaction().is_some_and(|change| change.body.action.has_key_proof()))
 }
 
-fn count_block_bytes(item: &Item) -> usize {
+fn count_block_bytes(item: &Item<&VerifiedTransaction>) -> usize {
     item.get_transaction().map_or(size_of::<Barrier>(), Transaction::compute_weight)
 }

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use handoff_types::{Action, Hash, HashedTransaction, Payload, VerifiedTransaction};
+use handoff_types::{Hash, HashedTransaction, Payload, TransactionKind, VerifiedTransaction};
 
 use crate::fair_queue::Capacity;
-use crate::item::{ItemId, prefetch_validity};
+use crate::item::{ItemId, are_all_valid};
 use crate::notices::NOTICE_SEPARATOR;
 use crate::queue::KnownBlocks;
-use crate::{Batch, Class, Conditions, Item, LaneId, Mempool, Purpose, Route, Segment};
+use crate::{Batch, Class, Conditions, Item, Mempool, Purpose, Route, Segment};
 
 /// A peer's recent inclusion requests. They are forgotten once their items have left the stream and
 /// `expires_at` has passed.
@@ -87,36 +87,34 @@ impl Mempool {
         // A proposer that is behind keeps no copy of what a block has. If that block is orphaned, the
         // origin resends the item.
         let has_backlog = self.unverified_queue.count_items() > self.tuning.max_job_length;
-        let prefetch_state = |transactions: &[HashedTransaction]| {
-            // With a fee, most transactions are checked only when they fill a payload.
-            let first = transactions.first().map(HashedTransaction::get_transaction);
-            if first.is_some_and(|first| conditions.state.get_cost(first).is_none()) {
-                prefetch_validity(conditions.state, transactions.iter());
-            }
-        };
-        self.unverified_queue.take_job(
-            &self.chain_id,
-            conditions.now,
-            prefetch_state,
-            |lane_id, item| {
-                let id = item.get_id();
-                let is_redundant = match lane_id.0.purpose {
-                    Purpose::Propose if !has_backlog => self.proposed.has_held_item(&id),
-                    _ => self.proposed.contains(&id),
-                };
-                // With a fee, filling a payload checks each transaction against the state. A second check
-                // would cost as much again, and a validator has just made one. Any other action may be of a
-                // later version, which no block of this epoch may contain.
-                let is_checked_later = matches!(
-                    lane_id,
-                    (Route { purpose: Purpose::Propose, is_staked: true, .. }, Class::Transfer)
-                ) && item.get_transaction().is_some_and(|transfer| {
-                    matches!(transfer.body.action, Action::Transfer { .. })
-                        && conditions.state.get_cost(transfer).is_some()
+        let (state, proposed) = (conditions.state, &self.proposed);
+        self.unverified_queue.take_job(&self.chain_id, conditions.now, |batch| {
+            let Batch { lane_id: (route, class), barriers, transactions } = batch;
+            let is_needed = |id: ItemId| match route.purpose {
+                Purpose::Propose if !has_backlog => !proposed.has_held_item(&id),
+                _ => !proposed.contains(&id),
+            };
+            barriers.retain(|barrier| is_needed((*barrier).into()));
+            transactions.retain(|transaction| is_needed(transaction.get_id().into()));
+            // With a fee, filling a payload checks each transaction against the state. A second check
+            // would cost as much again, and a validator has just made one. Any other action may be of a
+            // later version, which no block of this epoch may contain.
+            let is_checked_later = |hashed: &HashedTransaction| {
+                let transfer = hashed.get_transaction();
+                (route.purpose, route.is_staked, *class)
+                    == (Purpose::Propose, true, Class::Transfer)
+                    && transfer.get_kind() == TransactionKind::Transfer
+                    && state.get_cost(transfer).is_some()
+            };
+            if transactions.first().is_some_and(is_checked_later)
+                || !are_all_valid(state, transactions.iter())
+            {
+                transactions.retain(|hashed| {
+                    is_checked_later(hashed)
+                        || Item::Transaction(hashed).check_validity(state).is_ok()
                 });
-                !is_redundant && (is_checked_later || item.check_validity(conditions.state).is_ok())
-            },
-        )
+            }
+        })
     }
 
     /// Takes a batch from the verifier, and returns it if this node should relay it.
@@ -125,11 +123,11 @@ impl Mempool {
         batch: Batch<VerifiedTransaction>,
         conditions: Conditions,
     ) -> Option<Batch<VerifiedTransaction>> {
-        let (route, class) = batch.lane_id;
+        let (route, _) = batch.lane_id;
         self.unverified_queue.record_valid(&route.peer, batch.transactions.len());
         match route.purpose {
             Purpose::Relay => return Some(batch),
-            Purpose::Propose => self.enqueue_batch((route, class), batch.into_items(), conditions),
+            Purpose::Propose => self.enqueue_batch(batch, conditions),
             Purpose::Adopt => self.adopt_items(route, batch.into_items(), conditions.now),
         }
         None
@@ -166,20 +164,25 @@ impl Mempool {
     ) {
         let mut items = items.into_iter().peekable();
         while let Some(&(class, _)) = items.peek() {
-            let batch = std::iter::from_fn(|| items.next_if(|(other, _)| *other == class));
-            self.enqueue_batch((route, class), batch.map(|(_, item)| item), conditions);
+            let (barriers, transactions) = Default::default();
+            let mut batch = Batch { lane_id: (route, class), barriers, transactions };
+            let max_count = if class == Class::Transfer { items.size_hint().0 } else { 0 };
+            batch.transactions.reserve_exact(max_count.min(self.tuning.max_job_length));
+            while batch.transactions.len() < self.tuning.max_job_length
+                && let Some((_, item)) = items.next_if(|(other, _)| *other == class)
+            {
+                match item {
+                    Item::Barrier(barrier) => batch.barriers.push(barrier),
+                    Item::Transaction(transaction) => batch.transactions.push(transaction),
+                }
+            }
+            self.enqueue_batch(batch, conditions);
         }
     }
 
-    fn enqueue_batch(
-        &mut self,
-        lane_id: LaneId,
-        items: impl Iterator<Item = Item>,
-        conditions: Conditions,
-    ) {
-        let capacity = self.get_capacity(conditions);
-        let items = items.filter_map(|item| self.proposed.hold_item(item));
-        self.queue.add_items(lane_id, items, capacity, conditions.now);
+    fn enqueue_batch(&mut self, mut batch: Batch<VerifiedTransaction>, conditions: Conditions) {
+        self.proposed.hold_items(&mut batch);
+        self.queue.add_batch(batch, self.get_capacity(conditions), conditions.now);
     }
 
     /// Whether a proposal would probably have an item in it.

@@ -9,7 +9,7 @@ use handoff_types::{
 
 use crate::item::ItemId;
 use crate::proposed::ProposedBlock;
-use crate::{CommittedState, Conditions, Mempool, Purpose, Resolution, Route};
+use crate::{CommittedState, Conditions, Mempool, PriorChecks, Purpose, Resolution, Route};
 
 /// The items of orphaned blocks return on this route, whose identity no peer can prove.
 const ORPHAN_ROUTE: Route =
@@ -125,10 +125,22 @@ impl Mempool {
         self.queue.trim_lanes(state, &self.exhausted_senders, min_queued_at);
         self.exhausted_senders.remove_older(min_queued_at);
         self.remove_completed_inclusion_requests(now);
+        self.admit_after_barriers(conditions);
+    }
+
+    /// Decides the submissions whose barriers are complete. Only a commit advances chain time, so a
+    /// confirmation does not decide an expiry that is too late by the head's timestamp.
+    pub(crate) fn admit_after_barriers(&mut self, conditions: Conditions) {
+        let expiry_limit_ms = conditions.get_stream_expiry_limit_ms();
         while let Some((_, sequence, transaction)) =
-            self.unknown_senders.pop_front_if(|(index, ..)| self.barriers.is_complete(*index))
+            self.unknown_senders.pop_front_if(|(index, _, transaction)| {
+                self.barriers.is_complete(*index)
+                    || (self.barriers.is_confirmed(*index)
+                        && transaction.get_id().get_expiry_ms() <= expiry_limit_ms)
+            })
         {
-            self.admit_transaction(sequence, transaction, true, None, conditions);
+            let checks = PriorChecks { follows_barrier: true, ..PriorChecks::default() };
+            self.admit_transaction(sequence, transaction, checks, conditions);
         }
     }
 

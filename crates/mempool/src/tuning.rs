@@ -38,7 +38,8 @@ pub struct FlowTuning {
     pub initial_unstaked_allowance: usize,
     /// A verification job of this many items takes about 3 ms.
     pub max_job_length: usize,
-    /// This many jobs keep the verifier busy while the payload actor builds a full block.
+    /// The verifier takes half of them at a time. The others keep it busy while the payload actor
+    /// builds a full block.
     pub max_job_count: usize,
     /// A payload goes inside its proposal while the leader sends at most this many bytes in all,
     /// which takes 4 ms at 1 Gbit/s.
@@ -63,7 +64,8 @@ pub struct FlowTuning {
     /// The gateways of a group send their batches in turn, this far apart, which adds half of it on
     /// average. A proposer gets a batch from each group in this time.
     pub gateway_interval: Duration,
-    /// More groups than this extend that time, so a proposer gets at most 1,000 batches a second.
+    /// More groups than this extend that time, so a proposer gets at most 600 batches a second. Their
+    /// packets and wake-ups are the largest part of a leader's load.
     pub gateway_group_count: usize,
     /// Up to this rate of all streams, each takes all of its gateways and also reaches the standbys.
     /// The rate is 18,000 transfers/s, so the backlog after a takeover at 12,000/s does not exceed it.
@@ -111,7 +113,7 @@ impl FlowTuning {
         max_unstaked_lane_count: 4096,
         initial_unstaked_allowance: 64,
         max_job_length: 512,
-        max_job_count: 12,
+        max_job_count: 24,
         max_inline_bytes: 512 << 10,
         max_compressed_bytes: 768 << 10,
         max_replicated_bytes: usize::MAX,
@@ -121,7 +123,7 @@ impl FlowTuning {
         batch_delay_per_item: Duration::from_micros(100),
         max_batch_delay: Duration::from_millis(15),
         gateway_interval: Duration::from_millis(5),
-        gateway_group_count: 5,
+        gateway_group_count: 3,
         max_redundant_bytes_per_second: 3e6,
         max_backlog_allowance: Duration::from_millis(1500),
         max_proposal_age: Duration::from_secs(3),
@@ -172,7 +174,7 @@ impl FlowTuning {
         );
         assert!(self.max_batch_delay.as_nanos() < self.max_queue_delay.as_nanos());
         assert!(
-            self.max_job_count > 0 && self.max_rate_growth > 1.0 && !self.peak_half_life.is_zero()
+            self.max_job_count > 1 && self.max_rate_growth > 1.0 && !self.peak_half_life.is_zero()
         );
         self
     }

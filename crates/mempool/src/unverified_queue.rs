@@ -26,8 +26,7 @@ impl<T> Batch<T> {
 
 pub struct UnverifiedQueue {
     tuning: FlowTuning,
-    /// Each item has the time of its arrival.
-    queue: FairQueue<(Item<Transaction>, Duration)>,
+    queue: FairQueue<Transaction>,
     /// How long each validator's last transfer had waited, since [`UnverifiedQueue::take_delay`].
     delays: BTreeMap<PublicKey, Duration>,
     /// How many more of each unstaked peer's transactions may be at the verifier. Each valid one
@@ -59,7 +58,7 @@ impl UnverifiedQueue {
     }
 
     pub(crate) fn count_items(&self) -> usize {
-        self.queue.count_values()
+        self.queue.count_items()
     }
 
     pub(crate) fn add_segment(
@@ -81,14 +80,8 @@ impl UnverifiedQueue {
             (Class::Transfer, Vec::new(), transactions),
             (Class::Large, Vec::new(), large),
         ] {
-            if !(barriers.is_empty() && transactions.is_empty()) {
-                let lane_id = (route, class);
-                let items = Batch { lane_id, barriers, transactions }.into_items().map(|item| {
-                    let weight = item.compute_weight(&self.tuning);
-                    ((item, now), weight)
-                });
-                self.queue.push_values(lane_id, items, capacity);
-            }
+            let batch = Batch { lane_id: (route, class), barriers, transactions };
+            self.queue.push_batch(batch, capacity, now);
         }
     }
 
@@ -96,7 +89,7 @@ impl UnverifiedQueue {
     pub fn remove_peer(&mut self, peer: &PublicKey) {
         self.allowances.remove(peer);
         self.queue.visit_lanes(
-            |(route, _), lane| while lane.pop_if(|_| route.peer == *peer).is_some() {},
+            |(route, _), lane| while lane.pop_if(|_, _| route.peer == *peer).is_some() {},
         );
     }
 
@@ -109,13 +102,12 @@ impl UnverifiedQueue {
         self.allowances.entry(*peer).and_modify(|allowance| *allowance += 2 * transaction_count);
     }
 
-    /// Removes the next items of the lanes in turn, and returns those that need verification.
+    /// Removes the next items of the lanes in turn, and returns those that `remove_needless` leaves.
     pub(crate) fn take_job(
         &mut self,
         chain_id: &ChainId,
         now: Duration,
-        prefetch_state: impl Fn(&[HashedTransaction]),
-        mut needs_verification: impl FnMut(LaneId, &Item<&HashedTransaction>) -> bool,
+        mut remove_needless: impl FnMut(&mut Batch<HashedTransaction>),
     ) -> Vec<Batch<HashedTransaction>> {
         let (mut batches, mut free_count) = (Vec::new(), self.tuning.max_job_length);
         let turn_length = free_count.div_ceil(self.queue.count_lanes().max(1));
@@ -126,13 +118,14 @@ impl UnverifiedQueue {
                 false => (self.allowances.entry(route.peer))
                     .or_insert(self.tuning.initial_unstaked_allowance),
             };
-            let length = turn_length.min(free_count).min(*allowance).min(lane.count_values());
+            let length = turn_length.min(free_count).min(*allowance).min(lane.count_items());
             let (mut barriers, mut raw_transactions) = (Vec::new(), Vec::with_capacity(length));
             // The slots that large items take beyond one each.
             let mut extra_count = 0;
             let mut last_arrived_at = None;
             while barriers.len() + raw_transactions.len() + extra_count < length
-                && let Some((item, arrived_at)) = lane.pop_if(|_| true)
+                && let Some((_, arrived_at)) = lane.get_front()
+                && let Some(item) = lane.pop_front()
             {
                 if class == Class::Large {
                     extra_count += item.count_job_slots() - 1;
@@ -148,17 +141,14 @@ impl UnverifiedQueue {
             {
                 self.delays.insert(route.peer, now.saturating_sub(arrived_at));
             }
-            barriers.retain(|barrier| needs_verification(lane_id, &Item::Barrier(*barrier)));
-            let mut transactions =
-                Vec::from_iter(HashedTransaction::hash_all(chain_id, raw_transactions));
-            prefetch_state(&transactions);
-            transactions
-                .retain(|transaction| needs_verification(lane_id, &Item::Transaction(transaction)));
-            *allowance -= transactions.len();
-            if !(barriers.is_empty() && transactions.is_empty()) {
-                free_count =
-                    free_count.saturating_sub(barriers.len() + transactions.len() + extra_count);
-                batches.push(Batch { lane_id, barriers, transactions });
+            let transactions = HashedTransaction::hash_all(chain_id, raw_transactions).collect();
+            let mut batch = Batch { lane_id, barriers, transactions };
+            remove_needless(&mut batch);
+            *allowance -= batch.transactions.len();
+            let item_count = batch.barriers.len() + batch.transactions.len();
+            if item_count > 0 {
+                free_count = free_count.saturating_sub(item_count + extra_count);
+                batches.push(batch);
             }
             free_count > 0
         });

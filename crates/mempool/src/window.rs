@@ -1,22 +1,15 @@
 //! The items of one class that this node has sent and no block has acknowledged.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::in_flight::{InFlight, InFlightItems};
 use crate::item::ItemId;
 use crate::{InclusionBound, InclusionTimer};
 
-pub(crate) struct InFlight {
-    pub id: ItemId,
-    pub timer: InclusionTimer,
-    weight: usize,
-    pub first_sent_at: Duration,
-}
-
 #[derive(Default)]
 pub(crate) struct CreditWindow {
-    /// The key is the item's sequence number in the stream.
-    pub in_flight: BTreeMap<u64, InFlight>,
+    pub in_flight: InFlightItems,
     /// The time in which the quota covers one more byte.
     pub quota_byte_time: Duration,
     /// The quota counts an item as at least this many bytes.
@@ -33,30 +26,30 @@ pub(crate) struct CreditWindow {
 }
 
 impl CreditWindow {
-    /// The credit is `base_bytes`, plus what blocks have acknowledged after `since`.
-    pub fn has_credit(&mut self, base_bytes: usize, since: Duration) -> bool {
+    /// Returns the unused credit. The credit is `base_bytes`, plus what blocks have acknowledged after `since`.
+    pub fn count_free_bytes(&mut self, base_bytes: usize, since: Duration) -> usize {
         while let Some((_, weight)) = self.acknowledgements.pop_front_if(|(at, _)| *at < since) {
             self.acknowledged_bytes -= weight;
         }
-        self.in_flight_bytes < base_bytes + self.acknowledged_bytes
+        (base_bytes + self.acknowledged_bytes).saturating_sub(self.in_flight_bytes)
     }
 
     /// Returns the item's sequence number.
     pub fn add_item(&mut self, id: ItemId, weight: usize, now: Duration) -> u64 {
         self.next_sequence += 1;
         self.in_flight_bytes += weight;
-        let item = InFlight { id, timer: InclusionTimer::new(now), weight, first_sent_at: now };
-        self.in_flight.insert(self.next_sequence, item);
-        self.next_sequence
+        let (sequence, timer) = (self.next_sequence, InclusionTimer::new(now));
+        self.in_flight.push_item(InFlight { sequence, id, timer, weight, first_sent_at: now });
+        sequence
     }
 
     pub fn acknowledge_item(&mut self, sequence: u64, now: Duration) {
-        if let Some((oldest_sequence, _, eligible_at)) = self.find_oldest()
-            && oldest_sequence == sequence
+        if let Some(oldest) =
+            self.in_flight.get_oldest().filter(|oldest| oldest.sequence == sequence)
         {
-            self.quota_clock = eligible_at.min(now);
+            self.quota_clock = self.compute_eligible_time(oldest).min(now);
         }
-        let weight = self.in_flight.remove(&sequence).expect("the item is in flight").weight;
+        let weight = self.in_flight.remove_item(sequence).expect("the item is in flight");
         self.highest_acknowledged_sequence = self.highest_acknowledged_sequence.max(sequence);
         self.in_flight_bytes -= weight;
         self.acknowledged_bytes += weight;
@@ -79,13 +72,13 @@ impl CreditWindow {
         now: Duration,
     ) -> Vec<ItemId> {
         let (item_count, mut eligible_at, mut ids) =
-            (self.in_flight.len(), self.quota_clock, Vec::new());
-        for (index, (sequence, item)) in self.in_flight.iter_mut().enumerate() {
+            (self.in_flight.count_items(), self.quota_clock, Vec::new());
+        for (index, item) in self.in_flight.iter_items_mut().enumerate() {
             eligible_at = eligible_at.max(item.first_sent_at)
                 + self.quota_byte_time * item.weight.max(self.min_quota_weight) as u32;
             if index < min_count
                 || (includes_eligible && eligible_at <= now)
-                || *sequence < self.highest_acknowledged_sequence
+                || item.sequence < self.highest_acknowledged_sequence
                 || index + 1 == item_count
             {
                 item.timer.record_resend(bound, now);
@@ -95,14 +88,9 @@ impl CreditWindow {
         ids
     }
 
-    /// Returns the oldest item's sequence number and timer, and the time at which the quota covers it.
-    pub fn find_oldest(&self) -> Option<(u64, InclusionTimer, Duration)> {
-        let (sequence, item) = self.in_flight.first_key_value()?;
-        let start = self.quota_clock.max(item.first_sent_at);
-        Some((
-            *sequence,
-            item.timer,
-            start + self.quota_byte_time * item.weight.max(self.min_quota_weight) as u32,
-        ))
+    /// Returns the time at which the quota covers `oldest`, the oldest item.
+    pub fn compute_eligible_time(&self, oldest: &InFlight) -> Duration {
+        self.quota_clock.max(oldest.first_sent_at)
+            + self.quota_byte_time * oldest.weight.max(self.min_quota_weight) as u32
     }
 }

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use handoff_types::{PublicKey, Randomness};
+use handoff_types::{Backoff, PublicKey, Randomness};
 use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, Session};
@@ -17,11 +17,10 @@ use crate::mesh::Mesh;
 use crate::program::NegotiationError;
 use crate::tcp::connect_to_peer;
 
-const MIN_BACKOFF: Duration = Duration::from_millis(25);
+const DIAL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(25), Duration::from_secs(2));
 /// A listed peer that refuses is not running, and dials this node when it starts. Prompt retries
 /// would only add load when leavers stop, just after a switch.
 const MIN_REFUSED_BACKOFF: Duration = Duration::from_secs(1);
-const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// Follows a [`NegotiationError`]. A validator whose program is replaced dials this node when it starts.
 pub(crate) const VERSION_ERROR_BACKOFF: Duration = Duration::from_secs(30);
 /// Limits the wait for the probe of this node's own address, which a firewall may leave without a response.
@@ -162,7 +161,7 @@ pub(crate) async fn maintain_connection(mesh: Arc<Mesh>, target: Target) {
     };
     // The connection to a seed's previous host stays open until a dial reaches the next one.
     let mut previous_host: Option<PublicKey> = None;
-    let mut backoff = MIN_BACKOFF;
+    let mut backoff = DIAL_BACKOFF.first_delay;
     let mut last_refusal = String::new();
     let refusal = Refusal { mesh: &mesh, identity: expected_identity };
     mesh.first_dials.lock().extend(identity);
@@ -226,19 +225,19 @@ pub(crate) async fn maintain_connection(mesh: Arc<Mesh>, target: Target) {
                 () = connection.closed.cancelled() => mesh.remove_connection(&connection),
                 () = wait_for_seed_move(&mesh, &address, seed) => previous_host = identity.take(),
             }
-            if started_at.elapsed() > MAX_BACKOFF {
-                backoff = MIN_BACKOFF;
+            if started_at.elapsed() > DIAL_BACKOFF.max_delay {
+                backoff = DIAL_BACKOFF.first_delay;
             }
         }
         let jitter_percent = 50 + Randomness::from_os().sample_index(100) as u32;
         // A connection that the peer dials meanwhile ends a long backoff, and its cause.
         let retry_at = Instant::now() + backoff * jitter_percent / 100;
         while Instant::now() < retry_at && find_connection(identity, seed).is_none() {
-            let delay = MAX_BACKOFF.min(retry_at - Instant::now());
+            let delay = DIAL_BACKOFF.max_delay.min(retry_at - Instant::now());
             if timeout(delay, mesh.keyring_change.notified()).await.is_ok() {
                 break;
             }
         }
-        backoff = MAX_BACKOFF.min(backoff * 2);
+        backoff = DIAL_BACKOFF.get_next_delay(backoff);
     }
 }

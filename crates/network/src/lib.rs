@@ -310,6 +310,10 @@ impl Transport for Network {
         }
     }
 
+    fn list_needed_relays(&self) -> Vec<PublicKey> {
+        self.mesh.relay.needed_relays.load().iter().copied().collect()
+    }
+
     fn get_round_trip(&self, peer: &PublicKey) -> Option<Duration> {
         let direct = self
             .mesh

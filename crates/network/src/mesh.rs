@@ -5,7 +5,7 @@
 //! peer replaces its dead connection at once. A higher [lease number](Settings::lease_number) takes
 //! precedence over that.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -77,8 +77,6 @@ pub(crate) struct Table {
     slots: Vec<Slot>,
     listed_addresses: HashMap<PublicKey, Vec<String>>,
     seed_identities: HashMap<String, SeedIdentity>,
-    /// A former validator counts as listed while routes need it. It dials this node itself.
-    needed_relays: Arc<BTreeSet<PublicKey>>,
     /// The quotas of listed identities and seeds. A quota outlives its connections.
     quotas: HashMap<PublicKey, Arc<Quota>>,
 }
@@ -86,7 +84,6 @@ pub(crate) struct Table {
 impl Table {
     pub(crate) fn is_listed(&self, identity: &PublicKey) -> bool {
         self.listed_addresses.contains_key(identity)
-            || self.needed_relays.contains(identity)
             || self.seed_identities.values().any(|(seed, _)| seed == identity)
     }
 
@@ -233,7 +230,6 @@ impl Mesh {
     pub(crate) fn update_table(&self, change: impl FnOnce(&mut Table)) {
         let mut table = self.table.lock();
         change(&mut table);
-        table.needed_relays = self.relay.needed_relays.load_full();
         self.follow_seed_rotations(&mut table);
         let by_identity = HashMap::with_capacity_and_hasher(table.slots.len(), Default::default());
         let mut routes = Routes { by_identity, peers: Vec::new() };
@@ -424,9 +420,6 @@ impl Mesh {
         let mut failure_detector = FailureDetector::default();
         loop {
             sleep(self.settings.heartbeat_interval / TICKS_PER_INTERVAL).await;
-            if !Arc::ptr_eq(&self.table.lock().needed_relays, &self.relay.needed_relays.load()) {
-                self.update_table(|_| {});
-            }
             let mut connections: Vec<_> =
                 self.table.lock().slots.iter().map(|slot| slot.connection.clone()).collect();
             self.report_missing_validators(&connections);

@@ -3,6 +3,9 @@
 //! A validator dials its peers, so it keeps voting although its own address leads nowhere. Its probes
 //! of that address show the fault. An observer cannot tell such a validator from a stopped one, so
 //! the validators tell their observers whom they miss.
+//!
+//! While the chain commits, an observer lists a validator as missing only if most of the stake that
+//! is connected to the observer misses it too.
 
 use std::collections::HashMap;
 use std::io;

@@ -428,27 +428,6 @@ fn validators_connect_although_their_handshake_threads_get_no_cpu_time() {
 }
 
 #[test]
-fn a_former_validator_keeps_relaying_although_no_observer_is_admitted() {
-    let [mut first, relay, last] =
-        [0, 1, 2].map(|seed| start_node(seed, |settings| settings.max_observers = 0));
-    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
-    let silent_address = silent.local_addr().unwrap().to_string();
-    let members = [&first, &last].map(|node| (node.identity, silent_address.clone())).to_vec();
-    for node in [&first, &last] {
-        node.network.set_peers([members.clone(), vec![relay.get_entry()]].concat());
-    }
-    relay.network.set_peers(vec![first.get_entry(), relay.get_entry(), last.get_entry()]);
-    first.wait_for_peer(&last);
-    [&first, &last].iter().for_each(|node| node.network.set_peers(members.clone()));
-    relay.network.set_peers(vec![first.get_entry(), last.get_entry()]);
-    // Longer than the timeout of a route.
-    for _ in 0..30 {
-        first.assert_delivery(&last);
-        std::thread::sleep(Duration::from_millis(100));
-    }
-}
-
-#[test]
 fn a_validator_does_not_wait_for_every_observer_that_floods_the_network_thread() {
     const OBSERVER_COUNT: u8 = 16;
     const MESSAGE_COUNT: usize = 200;

@@ -2,10 +2,10 @@
 
 use std::any::Any;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use handoff_engine::{
-    Actor, ActorId, ActorInput, ArchiveInput, EngineError, ExecutorInput, Host, Input,
+    Actor, ActorId, ActorInput, ArchiveInput, EngineError, ExecutorInput, HasherInput, Host, Input,
     JournalInput, KeysInput, Notification, PayloadInput, ReplicaInput, ReplicaStatus, Resolution,
     SnapshotsInput, SyncInput, VerifierInput,
 };
@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use crate::NodeHandle;
 use crate::mailbox::{Batch, Mailbox};
 use crate::stages::StageTracer;
+use crate::timeline::Timeline;
 
 /// The stages of at most this many of one commit's transactions are recorded.
 const MAX_TRACED_RESOLUTIONS: usize = 16;
@@ -34,6 +35,7 @@ pub(crate) struct Mailboxes {
     pub verifier: Arc<Mailbox<VerifierInput>>,
     pub executor: Arc<Mailbox<ExecutorInput>>,
     pub payload: Arc<Mailbox<PayloadInput>>,
+    pub hasher: Arc<Mailbox<HasherInput>>,
     /// The replica and the payload actor each see some stages of a transaction.
     tracer: Arc<Mutex<StageTracer>>,
 }
@@ -50,6 +52,7 @@ impl Mailboxes {
             Input::Verifier(input) => self.verifier.push_with_permit(input, permit),
             Input::Executor(input) => self.executor.push_with_permit(input, permit),
             Input::Payload(input) => self.payload.push_with_permit(input, permit),
+            Input::Hasher(input) => self.hasher.push_with_permit(input, permit),
         }
     }
 
@@ -137,9 +140,11 @@ impl NodeHost {
     ) -> Result<(), EngineError> {
         let mut batch = Batch::new();
         let mut deadline = actor.poll(&mut self)?;
+        let mut timeline = Timeline::start_if_enabled(self.actor_id);
         loop {
             let wake_at = deadline.and_then(|time| self.node.clock.started_at.checked_add(time));
-            let is_open = mailbox.take_batch(&mut batch, wake_at);
+            let (is_open, pushed_at) = mailbox.take_batch(&mut batch, wake_at);
+            let started_at = Instant::now();
             if self.actor_id == ActorId::Journal {
                 self.write_started_at = self.node.get_time().monotonic;
             }
@@ -149,6 +154,10 @@ impl NodeHost {
             })?;
             self.trace_step(None);
             deadline = actor.poll(&mut self)?;
+            if let Some(timeline) = &mut timeline {
+                let due_at = pushed_at.into_iter().chain(wake_at).min();
+                timeline.record_step(due_at.unwrap_or(started_at), started_at);
+            }
             if !is_open {
                 return Ok(());
             }
@@ -175,6 +184,10 @@ impl Transport for NodeHost {
 
     fn record_unknown_message(&self, channel: Channel) {
         self.network.record_unknown_message(channel);
+    }
+
+    fn list_needed_relays(&self) -> Vec<PublicKey> {
+        self.network.list_needed_relays()
     }
 
     fn find_seed(&self, address: &str) -> Option<PublicKey> {
@@ -223,7 +236,7 @@ impl Host for NodeHost {
                 node.clients.submissions.record_admissions(&admissions, &node.metrics)
             }
             Notification::QueueFull(queue) => {
-                node.clients.submissions.intake.record_full_queue(queue, std::time::Instant::now())
+                node.clients.submissions.refusal_predictor.record_full_queue(queue, Instant::now())
             }
             Notification::Resolved(resolutions) => {
                 self.trace_resolutions(&resolutions);

@@ -171,7 +171,7 @@ pub(crate) struct SignerHost {
 
 impl NodeLink for SignerHost {
     fn wake_replica(&self) {
-        self.replica.push(ReplicaInput::SignerAnswered);
+        self.replica.push(ReplicaInput::SignerResponded);
     }
 
     fn find_epoch_summary(&self, epoch: Epoch) -> Option<EpochSummary> {

@@ -5,6 +5,7 @@ compile_error!(
     "`--cfg planted_bugs` is only for the simulator: a node must not contain those bugs"
 );
 
+mod allocator;
 mod clock;
 mod diagnosis;
 mod disk_usage;
@@ -15,7 +16,6 @@ mod health;
 mod host;
 mod http;
 mod indexer;
-mod intake;
 mod key_retention;
 mod key_source;
 mod key_updates;
@@ -26,6 +26,7 @@ mod participation;
 mod preflight;
 mod process;
 mod profiles;
+mod refusal_predictor;
 mod resources;
 mod runtime;
 mod signer_commands;
@@ -34,9 +35,11 @@ mod spiller;
 mod stages;
 mod stores;
 mod submissions;
+mod timeline;
 mod upgrade;
 mod votes;
 
+pub use allocator::BufferAllocator;
 pub use clock::GetClockOffset;
 pub use full_disk::prune_full_disk;
 pub use handle::NodeHandle;

@@ -1,4 +1,7 @@
 //! The log on standard error.
+//!
+//! While standard error blocks, 8,192 lines are queued and the rest are dropped. An exiting process
+//! waits at most 5 s for those lines, and 5 s for its error message.
 
 use std::io::IsTerminal;
 

@@ -15,6 +15,8 @@ pub(crate) type Batch<T> = Vec<(T, Option<Permit>)>;
 
 struct State<T> {
     inputs: Batch<T>,
+    /// When the oldest of `inputs` was pushed.
+    pushed_at: Option<Instant>,
     is_closed: bool,
 }
 
@@ -27,7 +29,7 @@ pub(crate) struct Mailbox<T> {
 
 impl<T> Default for Mailbox<T> {
     fn default() -> Self {
-        let state = Mutex::new(State { inputs: Vec::new(), is_closed: false });
+        let state = Mutex::new(State { inputs: Vec::new(), pushed_at: None, is_closed: false });
         Self { state, has_inputs: Condvar::new(), backlog_bytes: AtomicUsize::new(0) }
     }
 }
@@ -45,6 +47,7 @@ impl<T: QueuedInput> Mailbox<T> {
             state.inputs.retain(|(queued, _)| discriminant(queued) != discriminant(&input));
         }
         state.inputs.push((input, permit));
+        state.pushed_at.get_or_insert_with(Instant::now);
         drop(state);
         self.has_inputs.notify_one();
     }
@@ -60,8 +63,12 @@ impl<T: QueuedInput> Mailbox<T> {
     }
 
     /// Waits for an input or for `deadline`, and moves all inputs to the empty `batch`.
-    /// Returns whether the mailbox is still open.
-    pub(crate) fn take_batch(&self, batch: &mut Batch<T>, deadline: Option<Instant>) -> bool {
+    /// Returns whether the mailbox is still open, and when the oldest input was pushed.
+    pub(crate) fn take_batch(
+        &self,
+        batch: &mut Batch<T>,
+        deadline: Option<Instant>,
+    ) -> (bool, Option<Instant>) {
         let mut state = self.state.lock();
         let is_idle = |state: &mut State<T>| state.inputs.is_empty() && !state.is_closed;
         match deadline {
@@ -69,7 +76,7 @@ impl<T: QueuedInput> Mailbox<T> {
             Some(deadline) => _ = self.has_inputs.wait_while_until(&mut state, is_idle, deadline),
         }
         std::mem::swap(&mut state.inputs, batch);
-        !state.is_closed
+        (!state.is_closed, state.pushed_at.take())
     }
 
     /// Empties `batch`, and releases each input's permit and backlog after `handle_input`.

@@ -351,9 +351,13 @@ fn register_traffic(registry: &mut Registry, node: &Node) {
         }
         registry.register(name, help, family);
     };
-    register("peer_sent_bytes", "Message bytes sent to peers", |t| &t.sent_bytes);
-    register("peer_received_bytes", "Message bytes received from peers", |t| &t.received_bytes);
-    register("peer_dropped_messages", "Messages past a queue limit", |t| &t.dropped_messages);
+    register("peer_sent_bytes", "Message bytes sent to peers", |traffic| &traffic.sent_bytes);
+    register("peer_received_bytes", "Message bytes received from peers", |traffic| {
+        &traffic.received_bytes
+    });
+    register("peer_dropped_messages", "Messages past a queue limit", |traffic| {
+        &traffic.dropped_messages
+    });
     let help = "Messages that only a later protocol version defines";
     register("peer_unknown_messages", help, |traffic| &traffic.unknown_messages);
     let help = "Control messages, streams and relay packets of a later protocol version";

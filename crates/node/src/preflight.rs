@@ -1,4 +1,8 @@
 //! The checks of a node's start, without its effects. They also pass while that node is running.
+//!
+//! They read no journal and no snapshot, and verify the genesis and the balances only before the
+//! node's first snapshot. A genesis validator with an empty data directory and no vote counter is
+//! refused, because a third of the stake in that state stops a new chain.
 
 use std::fs::{DirEntry, File, TryLockError};
 use std::io::ErrorKind;

@@ -159,7 +159,7 @@ pub fn run_application_node<A: Application>(
         let (config, genesis, node_keys) = (config.clone(), genesis.clone(), node_keys.clone());
         let stores = stores.clone();
         let load = move || {
-            // It yields to the nodes that share its cores.
+            // This thread yields to the nodes that share its cores.
             process::lower_thread_priority();
             load_engine::<A>(
                 &config,
@@ -173,7 +173,7 @@ pub fn run_application_node<A: Application>(
         signal_runtime.block_on(run_loader(&mut stop_signal, load))?
     };
     let Some((Engine { actors, storage }, witnesses)) = engine else { return Ok(()) };
-    let keys_thread = KeysThread::spawn(&failures)?;
+    let hasher_thread = HasherThread::spawn(&failures)?;
 
     let http_runtime = build_runtime()?;
     let api_listener = http_runtime.block_on(async { bind_listener(config.api_address) });
@@ -214,11 +214,22 @@ pub fn run_application_node<A: Application>(
         (node.network.get_local_address(), api_listener.local_addr()?);
     tracing::info!(%listen_address, %api_address, version = env!("CARGO_PKG_VERSION"), "started");
 
-    let Actors { replica, journal, archive, snapshots, keys, sync, verifier, executor, payload } =
-        (hooks.wrap_actors)(actors, &node_keys.active);
+    let Actors {
+        replica,
+        journal,
+        archive,
+        snapshots,
+        keys,
+        sync,
+        verifier,
+        executor,
+        payload,
+        hasher,
+    } = (hooks.wrap_actors)(actors, &node_keys.active);
     let launcher =
         Launcher { node: &node, mailboxes: &mailboxes, failures: &failures, is_cpu_bound };
-    keys_thread.start_task(launcher.build_task(keys, &mailboxes.keys));
+    hasher_thread.start_task(launcher.build_task(hasher, &mailboxes.hasher));
+    launcher.spawn_actor(keys, &mailboxes.keys)?;
     let replica_thread = launcher.spawn_actor(replica, &mailboxes.replica)?;
     let journal_thread = launcher.spawn_actor(journal, &mailboxes.journal)?;
     launcher.spawn_actor(archive, &mailboxes.archive)?;
@@ -473,7 +484,9 @@ impl Launcher<'_> {
         let is_cpu_bound = self.is_cpu_bound;
         Box::new(move || {
             match T::ACTOR_ID {
-                ActorId::Keys | ActorId::Snapshots if is_cpu_bound => process::set_idle_priority(),
+                ActorId::Keys | ActorId::Hasher | ActorId::Snapshots if is_cpu_bound => {
+                    process::set_idle_priority()
+                }
                 ActorId::Replica if is_cpu_bound => process::set_batch_priority(BROADCAST_TIME),
                 _ => {}
             }
@@ -513,20 +526,20 @@ async fn run_loader<T: Send + 'static>(
     }
 }
 
-/// The keys actor's thread before it has its task. It must be the first thread that starts after the
+/// The hasher's thread before it has its task. It must be the first thread that starts after the
 /// loader has ended, so that it inherits the loader's arena.
 ///
 /// glibc reuses freed memory only for threads of the arena that allocated it. In another arena, each
 /// page that it copies for a checkpoint would leave a permanent hole, up to a second copy of the state
 /// (`journal/measurements/large-data.md`).
-struct KeysThread {
+struct HasherThread {
     task_sender: oneshot::Sender<Task>,
 }
 
-impl KeysThread {
+impl HasherThread {
     fn spawn(failures: &mpsc::UnboundedSender<NodeError>) -> io::Result<Self> {
         let (reply_sender, reply_receiver) = oneshot::channel();
-        spawn_thread("keys".into(), failures, move || {
+        spawn_thread("hasher".into(), failures, move || {
             // This allocation selects the arena before the caller starts another thread.
             let (task_sender, task_receiver) = oneshot::channel::<Task>();
             reply_sender.send(task_sender).ok();
@@ -564,6 +577,6 @@ async fn serve_api(
 ) -> io::Result<()> {
     node.latest.snapshot.subscribe().wait_for(Option::is_some).await.ok();
     node.latest.replica_status.subscribe().wait_for(Option::is_some).await.ok();
-    node.latest.diagnosis.subscribe().wait_for(|it| it.total_stake.0 > 0).await.ok();
+    node.latest.diagnosis.subscribe().wait_for(|diagnosis| diagnosis.total_stake.0 > 0).await.ok();
     http::serve(listener, node, settings).await
 }

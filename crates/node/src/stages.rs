@@ -168,6 +168,8 @@ impl StageTracer {
         let block = self.blocks.iter().find(|block| {
             block.positions.is_some_and(|(first, last)| (first..=last).contains(&position))
         })?;
+        let latency_us = now.saturating_sub(submitted_at).as_micros();
+        tracing::trace!(epoch = %block.epoch, round = %block.round, latency_us, "responded");
         let stage_ends = [
             ("forwarding", Some(block.proposed_at)),
             ("proposal", Some(block.received_at)),

@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 use smallvec::{SmallVec, smallvec};
 use tokio::sync::Notify;
 
-use crate::intake::Intake;
 use crate::metrics::Metrics;
+use crate::refusal_predictor::RefusalPredictor;
 
 /// How many clients may wait for the same transaction.
 const MAX_WAITERS_PER_TRANSACTION: usize = 64;
@@ -159,7 +159,7 @@ struct UndecidedTransactions {
 
 #[derive(Default)]
 pub(crate) struct Submissions {
-    pub intake: Intake,
+    pub refusal_predictor: RefusalPredictor,
     undecided: Mutex<UndecidedTransactions>,
     waiters: Mutex<HashMap<TransactionId, Waiters>>,
     /// When the oldest transaction of the last commit was submitted, or the first one since the
@@ -259,7 +259,7 @@ impl Submissions {
             if submission.ids.len() > 1
                 && run.iter().any(|other| other.result == Err(Resolution::Stale))
             {
-                self.intake.record_stale_refusal(now);
+                self.refusal_predictor.record_stale_refusal(now);
             }
             *undecided_count -= run.len();
             if *undecided_count == 0 {
@@ -403,7 +403,7 @@ mod tests {
     #[test]
     fn only_the_stale_refusal_of_a_batch_stops_the_verification_of_others() {
         let (fixture, start) = (Fixture::default(), Instant::now());
-        let has_stale_refusal = || fixture.submissions.intake.has_stale_refusal(start);
+        let has_stale_refusal = || fixture.submissions.refusal_predictor.has_stale_refusal(start);
         let _submissions = [100, 100, 1, 2].map(|count| fixture.submit_copies(count));
         fixture.decide_range(0..100, Err(Resolution::Expired));
         // All but `MAX_WAITERS_PER_TRANSACTION` of these copies are refused.

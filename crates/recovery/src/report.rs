@@ -40,7 +40,7 @@ pub struct Report {
     pub(crate) unverified_log_ranges: Vec<Range<u64>>,
     /// The positions that the node lacks, and has verified in one of its object stores.
     pub(crate) store_ranges: Vec<Range<u64>>,
-    /// The other such positions that a store lists, with no known damage.
+    /// The other such positions that a store has as far as it was listed, with no known damage.
     pub(crate) unverified_store_ranges: Vec<Range<u64>>,
     /// Why a store may hold more than that.
     pub store_errors: Vec<String>,
@@ -84,7 +84,7 @@ pub(crate) struct DiskState {
     pub next_validators: Option<Arc<ValidatorSet>>,
     /// Every handoff since genesis, including that of a committed switch.
     pub handoffs: Vec<SignedHandoff>,
-    /// Its `covered_keys` include those that only `--restored` has removed.
+    /// The record's `covered_keys` include those that only `--restored` has removed.
     pub record: SafetyRecord,
     /// That of `epoch`, and that of the next epoch once the switch has committed.
     pub protocol_versions: Vec<ProtocolVersion>,
@@ -92,7 +92,7 @@ pub(crate) struct DiskState {
     pub lineage: Lineage,
     /// The number of the newest generation in the state.
     pub committed_generation: u64,
-    /// It is above `epoch` while the handoffs after a plan of release 0.5.0 are incomplete.
+    /// This exceeds `epoch` while the handoffs after a plan of release 0.5.0 are incomplete.
     pub first_trusted_epoch: Epoch,
     pub vote_counter: (Epoch, Round),
     pub last_commit: Option<Certificate>,
@@ -128,7 +128,7 @@ impl DiskState {
     pub fn get_highest_term(&self, epoch: Epoch) -> Term {
         let record = self.record.get_voting_record(epoch).cloned().unwrap_or_default();
         let targets = self.iter_certificates().map(Certificate::get_target);
-        let rounds = targets.map(|it| (it.epoch, it.round)).chain([self.vote_counter]);
+        let rounds = targets.map(|target| (target.epoch, target.round)).chain([self.vote_counter]);
         let rounds = rounds.filter(|(other, _)| *other == epoch).map(|(_, round)| round);
         let round = rounds.fold(record.last_voted_round, Round::max);
         round.get_term().max(record.abandoned_term)
@@ -354,23 +354,6 @@ pub(crate) fn compute_epoch_term_count(parameters: &Parameters) -> u64 {
     let tuning = TuningProfile::new(parameters, 1, false);
     let full_term = tuning.block_interval.saturating_mul(tuning.term_rounds as u32);
     parameters.epoch_duration_ms / (full_term.min(tuning.term_duration).as_millis() as u64).max(1)
-}
-
-/// Lists the parts of `positions` that are in none of `ranges`.
-pub(crate) fn list_uncovered_ranges<'a>(
-    positions: Range<u64>,
-    ranges: impl IntoIterator<Item = &'a Range<u64>>,
-) -> Vec<Range<u64>> {
-    let mut ranges: Vec<_> = ranges.into_iter().collect();
-    ranges.sort_by_key(|range| range.start);
-    let (mut start, mut uncovered) = (positions.start, Vec::new());
-    for range in ranges {
-        uncovered.push(start..range.start.min(positions.end));
-        start = start.max(range.end);
-    }
-    uncovered.push(start..positions.end);
-    uncovered.retain(|range| !range.is_empty());
-    uncovered
 }
 
 #[cfg(test)]

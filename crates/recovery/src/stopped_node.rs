@@ -24,7 +24,7 @@ use handoff_node::{
 };
 use handoff_resume::{RecordVersion, WitnessVerdict, compare_witnesses};
 use handoff_storage::{JournalRecord, OsDisk, Recovered, Storage, StorageError};
-use handoff_store::Inventory;
+use handoff_store::{Inventory, list_uncovered_ranges};
 use handoff_types::{
     Certificate, ChainHead, Checkpoint, Genesis, Hash, Height, Lineage, Phase, PublicKey,
     Randomness, SafetyRecord, hex_encoded,
@@ -34,7 +34,6 @@ use serde::{Deserialize, Serialize};
 use crate::log_verification::verify_log;
 use crate::report::{
     DiskState, Fingerprint, REPORT_FORMAT_VERSION, compute_epoch_term_count, get_fingerprint,
-    list_uncovered_ranges,
 };
 use crate::{LogVerification, Plan, RecoveryError, Report};
 
@@ -52,7 +51,7 @@ const LATER_VOTES_REASON: &str = "the signer has later votes, which another node
 #[derive(Serialize, Deserialize)]
 struct ReplacedLocks(#[serde(with = "hex_encoded")] Vec<Certificate>);
 
-/// It holds the lock of the data directory, so the node cannot start meanwhile.
+/// This value holds the lock of the data directory, so the node cannot start meanwhile.
 pub struct StoppedNode {
     config: Config,
     genesis: Genesis,
@@ -83,7 +82,8 @@ impl StoppedNode {
             Storage::open_for_recovery(Arc::new(OsDisk::open(&config.data_directory)?))?;
         storage.bind_genesis(genesis.compute_hash())?;
         restore_owner(&config)?;
-        let load_balances = || read_balances(&config.balances_file).map_err(|it| it.to_string());
+        let load_balances =
+            || read_balances(&config.balances_file).map_err(|error| error.to_string());
         let randomness = &mut Randomness::from_os();
         let journaled = recovered.checkpoint.clone();
         let (chain, initial_state) = read_states::<A>(

@@ -41,10 +41,7 @@ pub struct Router {
     keyring: Keyring,
     versions: VersionRange,
     randomness: Randomness,
-    /// The identities of [`Router::set_members`], and `former_members`.
     members: BTreeSet<PublicKey>,
-    /// The identities that remain members only because routes need them as relays.
-    former_members: BTreeSet<PublicKey>,
     /// The members that had a direct link at the last poll.
     linked: BTreeSet<PublicKey>,
     /// The other members, unless this node is no member itself.
@@ -72,7 +69,6 @@ impl Router {
             versions: VersionRange::SUPPORTED,
             randomness,
             members: BTreeSet::new(),
-            former_members: BTreeSet::new(),
             linked: BTreeSet::new(),
             destinations: BTreeMap::new(),
             discovery: Discovery::default(),
@@ -102,33 +98,9 @@ impl Router {
         self.keyring = keyring;
     }
 
-    /// Replaces the identities that may send, relay and receive, including those of this node. A
-    /// former member stays while it is one of [`Router::list_needed_relays`].
+    /// Replaces the identities that may send, relay and receive, including those of this node.
     pub fn set_members(&mut self, members: impl IntoIterator<Item = PublicKey>) {
-        let members: BTreeSet<_> = members.into_iter().collect();
-        self.former_members = &self.members - &members;
-        self.members.extend(members);
-        self.remove_unneeded_members();
-    }
-
-    /// Lists the relays of the last verified route to each member that has no link.
-    pub fn list_needed_relays(&self) -> BTreeSet<PublicKey> {
-        let destinations = self.destinations.iter();
-        let current = destinations.filter(|(member, _)| !self.former_members.contains(member));
-        current.flat_map(|(_, destination)| &destination.last_relays).copied().collect()
-    }
-
-    /// Yields the origin and the destination of each route that this node has recently relayed.
-    pub fn iter_forwarded_routes(&self) -> impl ExactSizeIterator<Item = (PublicKey, PublicKey)> {
-        self.forwarded_routes.keys().copied()
-    }
-
-    fn remove_unneeded_members(&mut self) {
-        let needed_relays = self.list_needed_relays();
-        let is_unneeded = |member: &PublicKey| !needed_relays.contains(member);
-        for member in self.former_members.extract_if(.., is_unneeded) {
-            self.members.remove(&member);
-        }
+        self.members = members.into_iter().collect();
         let members = &self.members;
         self.windows.retain(|(origin, _), _| members.contains(origin));
         self.highest_sequences.retain_members(members);
@@ -137,6 +109,21 @@ impl Router {
             destination.neighbors.retain(|member| members.contains(member));
             destination.failure_counts.retain(|member, _| members.contains(member));
         }
+    }
+
+    /// Lists the relays of the last verified route to each member that has no link. The host keeps
+    /// them among the members after they have left the validator sets.
+    pub fn list_needed_relays(&self) -> BTreeSet<PublicKey> {
+        self.destinations
+            .values()
+            .flat_map(|destination| &destination.last_relays)
+            .copied()
+            .collect()
+    }
+
+    /// Yields the origin and the destination of each route that this node has recently relayed.
+    pub fn iter_forwarded_routes(&self) -> impl ExactSizeIterator<Item = (PublicKey, PublicKey)> {
+        self.forwarded_routes.keys().copied()
     }
 
     /// Returns the lowest round trip of the route to `peer`, or `None` if there is no route.
@@ -190,9 +177,6 @@ impl Router {
         is_linked: impl Fn(&PublicKey) -> bool,
         now: Duration,
     ) -> Option<Duration> {
-        if !self.former_members.is_empty() {
-            self.remove_unneeded_members();
-        }
         self.update_links(is_linked, now);
         self.forwarded_routes.retain(|_, probed_at| now < *probed_at + FORWARDED_ROUTE_LIFETIME);
         if self.destinations.is_empty() && self.forwarded_routes.is_empty() {

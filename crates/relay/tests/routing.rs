@@ -610,13 +610,12 @@ fn an_origin_that_restarts_with_an_earlier_clock_keeps_its_routes() {
 }
 
 #[test]
-fn a_former_member_relays_until_the_link_is_repaired() {
+fn a_relay_is_needed_until_the_link_is_repaired() {
     let mut graph = Graph::start_triple();
-    let members = [graph.identities[0], graph.identities[2]];
-    graph.routers.iter_mut().for_each(|router| router.set_members(members));
     // Routes fail during an outage of the relay, and return with it.
     let links = std::mem::take(&mut graph.links);
     graph.run_for(Duration::from_secs(10));
+    assert_eq!(graph.routers[0].list_needed_relays(), [graph.identities[1]].into());
     graph.links = links;
     graph.run_for(Duration::from_secs(3));
     assert_eq!(graph.send_messages(0, 2, 5), 5);
@@ -625,6 +624,9 @@ fn a_former_member_relays_until_the_link_is_repaired() {
     graph.links.extend([(0, 2), (2, 0)]);
     graph.run_for(Duration::from_secs(6));
     assert_eq!(graph.routers[1].iter_forwarded_routes().len(), 0);
+    assert_eq!(graph.routers[0].list_needed_relays(), [].into());
+    let members = [graph.identities[0], graph.identities[2]];
+    graph.routers.iter_mut().for_each(|router| router.set_members(members));
     graph.links.retain(|(from, to)| from + to != 2);
     graph.run_for(Duration::from_secs(5));
     assert_eq!(graph.send_messages(0, 2, 5), 0);

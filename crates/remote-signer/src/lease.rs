@@ -3,6 +3,9 @@
 //! One connection holds the *lease*, and every other node is a standby. Safety does not depend on
 //! the lease, since the signer applies the voting rules to one record whoever asks. The lease keeps
 //! two nodes from splitting that record's votes, and from competing for the validator's identity.
+//!
+//! A lagging standby cannot be promoted. A standby uses one of each validator's
+//! `limits.max_observers` connections.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

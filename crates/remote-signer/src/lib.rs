@@ -5,6 +5,16 @@
 //! The consensus key, the decryption key and the threshold shares never leave it. The node receives
 //! the identity key, with which it authenticates connections, proposals and dealings.
 //! `docs/protocol/remote-signer.md` states what a compromised node can and cannot obtain.
+//!
+//! The limits of a connection are:
+//!
+//! - A request has at most 4 MiB, and a response 2 MiB.
+//! - The signer queues 8 MiB or 128 requests. It keeps 8 connections and 256 handshakes, and closes
+//!   the oldest beyond that.
+//! - A node has 256 requests in flight. Further ones fail at once.
+//! - A vote or a heartbeat times out after 3 s. The node then reconnects, ten times a second. After
+//!   a vote's timeout, the signer counts as down until it signs again, or for 30 s.
+//! - A node is not ready after 32 refused votes in a row.
 
 mod channel;
 mod client;

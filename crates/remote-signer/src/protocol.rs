@@ -2,7 +2,7 @@
 //!
 //! After the handshake, each frame is a `u32` length, a `u64` request id and a Borsh body. Each
 //! request gets one response with its id. [`ConsensusRequest`]s are handled in order. A request that the
-//! signer's versions lack is refused. `docs/protocol/network.md` has the rules for changing a message.
+//! signer's versions lack is refused. `crates/types/README.md` has the rules for changing a message.
 
 use std::sync::Arc;
 
@@ -66,7 +66,7 @@ pub enum NodeRole {
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub struct NodeProgress {
-    /// Whether the node hears from any validator. Heights show nothing while the chain is stopped.
+    /// Whether the node receives messages from any validator. Heights show nothing while the chain is stopped.
     pub has_peers: bool,
     pub generation_number: u64,
     pub height: Height,

@@ -3,6 +3,9 @@
 //! The rules for votes are those of [`SafetyRules`], which trusts its caller to have verified the
 //! certificates. This module verifies them against the set that the handoffs from genesis name. No
 //! response is returned before the record that covers it is durable.
+//!
+//! A key that `keys prune` has removed stays in memory for at least three epochs, or until a
+//! restart.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;

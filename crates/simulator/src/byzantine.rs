@@ -114,7 +114,16 @@ pub(crate) struct Adversary {
     partials: Vec<PartialSignature>,
     responses: Vec<Response>,
     messages: Vec<(Channel, Bytes)>,
+    /// The latest freeze that the node has predicted.
+    pub predicted_view: Option<Arc<EpochState>>,
     pub last_challenge: Option<Barrier>,
+}
+
+impl Adversary {
+    /// Returns the session of `view`, or else the predicted one.
+    pub fn find_session<'a>(&'a self, view: &'a EpochState) -> Option<&'a KeySession> {
+        view.phase.get_session().or_else(|| self.predicted_view.as_ref()?.phase.get_session())
+    }
 }
 
 /// Remembers `item`, and returns an earlier one.
@@ -350,7 +359,7 @@ impl Rewriter<'_> {
             (Misbehavior::Dealer, KeyMessage::Dealing { dealing, .. }) => {
                 let earlier =
                     swap_with_earlier(&mut self.adversary.dealings, dealing, self.randomness);
-                let session = self.view.phase.get_session()?;
+                let session = self.adversary.find_session(self.view)?;
                 let member = self.keyring.find_membership(&session.dealers)?;
                 let (session, index, key) = (
                     session.build_dkg_session(),

@@ -207,7 +207,7 @@ impl Campaign {
         let next = model.get_current().next_session.iter().map(|session| &session.recipients);
         let sets = model.epochs.iter().map(|epoch| &epoch.validators).chain(next);
         (sets.map(|set| collect_stakes(set.get_members())))
-            .chain([collect_stakes(model.pending_set.values())])
+            .chain([collect_stakes(model.staking.get_pending_members().values())])
             .chain(self.change.iter().map(|(_, stakes)| stakes.clone()))
             .chain(self.decision.sets.iter().cloned())
             .all(|stakes| self.simulation.is_within_budget(&stakes, nodes))
@@ -523,7 +523,7 @@ impl Campaign {
             self.decision = self.simulation.start_random_decision(&mut self.randomness)?;
             return Ok(());
         }
-        let mut stakes = collect_stakes(model.pending_set.values());
+        let mut stakes = collect_stakes(model.staking.get_pending_members().values());
         let node = self.randomness.sample_index(simulation.get_node_count());
         let (account, stake) =
             (simulation.get_account(node), self.randomness.sample_choice([1, 60, 100, 250]));

@@ -133,7 +133,7 @@ impl Simulation {
 
     /// Counts the reads that the node's current process has served.
     pub fn count_served_reads(&self, node: NodeIndex) -> usize {
-        self.nodes[node].process.as_ref().map_or(0, |process| process.answered_read_count)
+        self.nodes[node].process.as_ref().map_or(0, |process| process.completed_read_count)
     }
 
     fn submit_to_any_node(&mut self, transaction: VerifiedTransaction) {

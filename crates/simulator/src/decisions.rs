@@ -1,61 +1,14 @@
-//! Withdrawals and votes: the reference model's tally, and the requests that clients send.
+//! The withdrawals and votes that clients send.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use handoff_types::{
-    AccountId, Action, Amount, Epoch, ParameterChanges, Parameters, Proposal, Randomness,
-    TransactionId, ValidatorSet, decode, encode,
-};
+use handoff_types::{Action, Amount, ParameterChanges, Proposal, Randomness, TransactionId};
 
 use crate::sampler::Sampler;
 use crate::staking::{Stakes, collect_stakes};
 use crate::{Content, NodeIndex, Simulation, Stage, Verdict, Violation};
 
 const MAX_FREEZE_WAIT: Duration = Duration::from_secs(2);
-
-/// No run lasts until a vote expires, or has more open votes than an owner may have.
-#[derive(Default)]
-pub(crate) struct Tally {
-    /// The keys are encoded proposals.
-    voters: BTreeMap<Vec<u8>, BTreeSet<AccountId>>,
-}
-
-impl Tally {
-    /// Returns whether the vote of `owner` passes `proposal` in `validators`.
-    pub fn add_vote(
-        &mut self,
-        owner: AccountId,
-        proposal: &Proposal,
-        validators: &ValidatorSet,
-    ) -> bool {
-        for voters in self.voters.values_mut() {
-            voters.retain(|voter| validators.find_account(voter).is_some());
-        }
-        let voters = self.voters.entry(encode(proposal)).or_default();
-        voters.insert(owner);
-        let stake =
-            validators.sum_stake(voters.iter().filter_map(|voter| validators.find_account(voter)));
-        let has_passed = 3 * stake > 2 * validators.get_total_stake();
-        if has_passed {
-            voters.clear();
-        }
-        has_passed
-    }
-
-    pub fn remove_emergency_votes(&mut self, owner: &AccountId) {
-        for (proposal, voters) in &mut self.voters {
-            if decode::<Proposal>(proposal).is_ok_and(|proposal| proposal.is_emergency()) {
-                voters.remove(owner);
-            }
-        }
-    }
-
-    /// Returns whether `owner` had voted for `proposal`.
-    pub fn remove_vote(&mut self, owner: &AccountId, proposal: &Proposal) -> bool {
-        self.voters.get_mut(&encode(proposal)).is_some_and(|voters| voters.remove(owner))
-    }
-}
 
 /// Transactions in flight, and the sets that result if they succeed.
 #[derive(Default)]
@@ -133,7 +86,7 @@ impl Simulation {
         let frozen =
             model.get_current().next_session.iter().map(|session| session.recipients.get_members());
         let mut sets: Vec<_> = frozen.map(collect_stakes).collect();
-        sets.push(collect_stakes(model.pending_set.values()));
+        sets.push(collect_stakes(model.staking.get_pending_members().values()));
         sets.iter_mut().for_each(|stakes| _ = stakes.remove(&account));
         if !sets.iter().all(|stakes| self.is_within_budget(stakes, &[])) {
             return Ok(Decision::default());
@@ -144,22 +97,5 @@ impl Simulation {
             _ => self.request_drop(node, kind.is_multiple_of(2)),
         };
         Ok(Decision { ids, sets })
-    }
-}
-
-/// The parameters from each epoch on.
-pub(crate) struct ParameterSchedule(BTreeMap<Epoch, Parameters>);
-
-impl ParameterSchedule {
-    pub fn new(parameters: Parameters) -> Self {
-        Self([(Epoch(0), parameters)].into())
-    }
-
-    pub fn get_parameters(&self, epoch: Epoch) -> &Parameters {
-        self.0.range(..=epoch).next_back().expect("epoch 0 has parameters").1
-    }
-
-    pub fn change_parameters(&mut self, epoch: Epoch, changes: &ParameterChanges) {
-        self.0.insert(epoch, changes.apply_to(self.get_parameters(epoch)));
     }
 }

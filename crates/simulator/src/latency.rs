@@ -123,7 +123,7 @@ impl Probes {
         }
     }
 
-    pub fn record_answer(&mut self, node: NodeIndex, last_read_id: u64, now: Duration) {
+    pub fn record_response(&mut self, node: NodeIndex, last_read_id: u64, now: Duration) {
         let completed = self.reads.extract_if((node, 0)..=(node, last_read_id), |_, _| true);
         self.read_latencies.extend(completed.map(|(_, sent_at)| now - sent_at));
     }

@@ -1,5 +1,5 @@
 //! A deterministic discrete-event simulator that runs the node's actors, storage and cryptography
-//! on one thread. `docs/protocol/testing.md` describes its use.
+//! on one thread. `crates/simulator/README.md` describes its use.
 //!
 //! A run is a function of its [`Config`] and of the calls made on its [`Simulation`]. Safety is
 //! checked after every step, and liveness by [`Simulation::finish`]. [`run_seed`] derives the
@@ -12,6 +12,7 @@ mod chain;
 mod checker;
 mod clients;
 mod clocks;
+mod config;
 mod costs;
 mod decisions;
 mod faults;
@@ -28,6 +29,7 @@ mod memory;
 mod model;
 mod network;
 mod operators;
+mod outputs;
 mod process;
 mod processor;
 mod prolonged_faults;
@@ -37,13 +39,13 @@ mod resources;
 mod round_trips;
 mod sampler;
 mod scripted_leader;
+mod sending;
 mod sharder;
 mod signing;
 mod simulation;
 mod staking;
 mod study;
 mod study_report;
-mod suspension_model;
 mod traffic;
 mod upgrades;
 mod version_model;
@@ -54,6 +56,7 @@ pub use bounds::{MAX_PEER_WORK_PER_SECOND, MAX_REPLICA_STEP_WORK, WorkLimit};
 pub use byzantine::Misbehavior;
 pub use campaign::run_seed;
 pub use chain::{ChainConfig, GENESIS_TIME_MS};
+pub use config::Config;
 pub use faults::Fault;
 pub use filters::list_certificates;
 pub use floods::{Flood, FloodSource};
@@ -66,11 +69,10 @@ pub use prolonged_faults::run_prolonged_fault;
 pub use regions::{Regions, RegionsError};
 pub use resources::{MAX_RETAINED_BYTES, Usage};
 pub use sharder::create_shards;
-pub use simulation::{Config, Report, Simulation};
+pub use simulation::{Report, Simulation};
 pub use staking::StakeChange;
 pub use study::{Study, StudyFault, run_study};
 pub use study_report::StudyReport;
-pub use suspension_model::SuspensionRecord;
 pub use upgrades::{NEW_VERSION, OLD_VERSION};
 pub use version_model::VersionRecord;
 pub use violation::{Property, Violation};

@@ -35,7 +35,7 @@ impl Simulation {
             &honest,
             |simulation, node| {
                 Ok(simulation.nodes[node].process.as_ref().is_some_and(|process| {
-                    process.answered_read_count == process.read_heights.len()
+                    process.completed_read_count == process.read_heights.len()
                         && process
                             .checkpoint
                             .as_ref()

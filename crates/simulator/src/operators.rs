@@ -27,7 +27,7 @@ impl Simulation {
     /// Like [`Self::submit_action`], but the operator of `owner` sends `action` if it may.
     pub fn submit_validator_action(&mut self, owner: usize, action: Action) -> TransactionId {
         let account = self.chain.get_account(owner);
-        let operator = self.get_model().find_operator(&account);
+        let operator = self.get_model().staking.find_operator(&account);
         let Some(operator) = operator.filter(|_| action.is_allowed_for_operator()) else {
             return self.submit_action(owner, action);
         };
@@ -58,7 +58,7 @@ impl Simulation {
         let owners = 0..self.get_next_owner();
         let change_profile = |owner| {
             let has_operator =
-                self.get_model().find_operator(&self.chain.get_account(owner)).is_some();
+                self.get_model().staking.find_operator(&self.chain.get_account(owner)).is_some();
             let action = match randomness.sample_index(6) {
                 0 if has_operator => Action::SetOperator { operator: None },
                 2.. if has_operator => {

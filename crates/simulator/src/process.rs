@@ -86,7 +86,7 @@ pub struct Process {
     pub checkpoint: Option<Checkpoint>,
     /// For each read, by id, the height that its response must reach.
     pub read_heights: Vec<Height>,
-    pub answered_read_count: usize,
+    pub completed_read_count: usize,
 }
 
 #[derive(Default)]
@@ -120,7 +120,7 @@ impl Process {
             sync_status: Default::default(),
             checkpoint: None,
             read_heights: Vec::new(),
-            answered_read_count: 0,
+            completed_read_count: 0,
         }
     }
 }
@@ -175,6 +175,10 @@ impl Transport for StepHost<'_> {
             Some(remote) => Some(self.network.measure_round_trip(self.node, remote, self.now)),
             None => self.router.get_round_trip(peer),
         }
+    }
+
+    fn list_needed_relays(&self) -> Vec<PublicKey> {
+        self.router.list_needed_relays().into_iter().collect()
     }
 
     fn find_versions(&self, peer: &PublicKey) -> Option<handoff_types::VersionRange> {

@@ -12,8 +12,8 @@ use crate::round_trips::RoundTripJitter;
 use crate::study_report::{Phase, StudyReport, Timeline};
 use crate::violation::require;
 use crate::{
-    Conditions, Config, Fault, Hardware, NodeIndex, Regions, Report, Simulation, Stage,
-    StakeChange, Violation,
+    Conditions, Config, Fault, GENESIS_TIME_MS, Hardware, NodeIndex, Regions, Report, Simulation,
+    Stage, StakeChange, Violation,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -97,6 +97,9 @@ pub struct Study {
     /// Delays the fault by a seeded time of up to this.
     #[arg(long, default_value_t = 0)]
     pub fault_spread_ms: u64,
+    /// Begins the fault this long before the freeze block is due, so that faulty dealers do not deal.
+    #[arg(long)]
+    pub fault_lead_ms: Option<u64>,
     /// The cores of a node during the faults `cpu-shortage` and `slow-leader-host`.
     #[arg(long, default_value_t = Self::default().shortage_cores, value_parser = parse_positive_number)]
     pub shortage_cores: f64,
@@ -119,6 +122,7 @@ impl Default for Study {
             faulty_count: None,
             epoch_spread_ms: 0,
             fault_spread_ms: 0,
+            fault_lead_ms: None,
             shortage_cores: 0.15,
             round_trip_samples: 0,
             slow_host_count: 0,
@@ -176,7 +180,7 @@ pub fn run_study(
 
     run.finish_phase("warm-up", Duration::ZERO);
     traffic.lock().clear_counts();
-    run.run_until(|run| run.timeline.freeze.is_some())?;
+    run.run_until(StudyRun::is_fault_due)?;
     let steady_phase = run.finish_phase("steady", run.timeline.start);
     let (frozen_at, locality_sizes) = (run.simulation.now, traffic.lock().list_locality_sizes());
     let role_loads = traffic.lock().describe_roles(&run.simulation, &steady_phase);
@@ -299,6 +303,16 @@ impl StudyRun<'_> {
     fn finish_phase(&mut self, name: &'static str, started_at: Duration) -> Phase {
         let loads = self.nodes.iter().map(|node| self.simulation.take_machine_load(*node));
         Phase { name, loads: loads.collect(), duration: self.simulation.now - started_at }
+    }
+
+    fn is_fault_due(&self) -> bool {
+        let get_due_ms = |lead_ms| {
+            let freeze_ms = self.simulation.get_status(0)?.head_state.get_freeze_time_ms()?;
+            Some(freeze_ms.saturating_sub(lead_ms))
+        };
+        let now_ms = GENESIS_TIME_MS + self.simulation.now.as_millis() as u64;
+        self.timeline.freeze.is_some()
+            || self.study.fault_lead_ms.and_then(get_due_ms).is_some_and(|due_ms| now_ms >= due_ms)
     }
 
     fn get_leader(&self) -> NodeIndex {

@@ -76,7 +76,7 @@ impl Simulation {
     }
 
     /// Checks that the program of `node` speaks the version of `epoch`, in which it has done `action`.
-    pub(crate) fn check_spoken_epoch(
+    pub(crate) fn check_epoch_support(
         &self,
         node: NodeIndex,
         epoch: Epoch,
@@ -99,11 +99,11 @@ impl Simulation {
     ) -> Result<(), Violation> {
         match content {
             Content::Consensus(message @ (Message::Proposal { .. } | Message::Consensus(_))) => {
-                let check = |epoch| self.check_spoken_epoch(node, epoch, "sent a message");
+                let check = |epoch| self.check_epoch_support(node, epoch, "sent a message");
                 message.get_epoch().map_or(Ok(()), check)
             }
             Content::Keys(KeyMessage::CheckpointPart { checkpoint, .. }) => {
-                self.check_spoken_epoch(node, checkpoint.epoch, "signed a checkpoint")
+                self.check_epoch_support(node, checkpoint.epoch, "signed a checkpoint")
             }
             Content::Keys(KeyMessage::Ready { confirmation: Some(_), .. }) => {
                 let is_upgraded = self.get_versions(node).contains(NEW_VERSION);

@@ -6,6 +6,10 @@
 //!
 //! A vote to drop every member replaces the frozen set, by validators that form a quorum of the
 //! current set. So no vote gives the next key to a minority or to unknown joiners by mistake.
+//!
+//! The first such wait is 10 s. A drop in the same block as the transcript wins, and a later one is
+//! rejected with `handoff_not_late`. The old key signs only after that commit, so it never endorses
+//! a set that a drop replaces.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, ProvenSet};

@@ -17,6 +17,7 @@ mod legacy;
 mod limits;
 mod module;
 mod owners;
+mod prediction;
 mod profiles;
 mod queries;
 mod releases;

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use handoff_chain::{
     ApplicationLayout, Chunk, ExecutionContext, ProvenSet, Reachability, Snapshot, ValidatorPolicy,
 };
-use handoff_types::{AccountId, Epoch, EpochState, Feature, Genesis, GenesisError, Parameters};
+use handoff_types::{
+    AccountId, Epoch, EpochState, Feature, Genesis, GenesisError, Parameters, TransactionBody,
+};
 
 use crate::drops::Replacement;
 use crate::owners::{EpochSet, Owners};
@@ -125,6 +127,14 @@ impl Staking {
 impl ValidatorPolicy for Staking {
     fn get_pending_set(&self) -> &ProvenSet {
         &self.state.pending_set
+    }
+
+    fn predict_next_set(
+        &self,
+        context: &ExecutionContext,
+        changes: &[TransactionBody],
+    ) -> ProvenSet {
+        self.predict_members(context, changes)
     }
 
     fn is_freeze_requested(&self, epoch: Epoch) -> bool {

@@ -31,9 +31,9 @@ pub struct InactiveEpochs {
 /// Each key is a validator's present owner.
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Suspensions {
-    /// It has only members of the current set.
+    /// The map has only members of the current set.
     pub(crate) inactive_epochs: BTreeMap<AccountId, InactiveEpochs>,
-    /// It has at most [`MAX_VALIDATORS`] members, of which none is in the pending set.
+    /// The set has at most [`MAX_VALIDATORS`] members, of which none is in the pending set.
     pub(crate) members: ProvenSet,
     /// For each of `members`, the first epoch whose set lacks it.
     first_epochs: BTreeMap<AccountId, Epoch>,

@@ -19,6 +19,7 @@ mod inspection;
 mod journal;
 mod protocol_version;
 mod recovery;
+mod relays;
 mod snapshots;
 mod store_catalog;
 mod validator;

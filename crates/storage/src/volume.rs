@@ -436,4 +436,21 @@ impl File {
             ))),
         })
     }
+
+    /// Fails like a write if another program has changed the bytes at `offset`.
+    pub fn check_bytes<const LENGTH: usize>(
+        &self,
+        offset: u64,
+        expected: &[u8; LENGTH],
+    ) -> Result<(), StorageError> {
+        self.volume.mutate(&self.path, || {
+            let mut actual = [0; LENGTH];
+            self.file.read_exact_at(offset, &mut actual)?;
+            (actual == *expected).then_some(()).ok_or_else(|| {
+                std::io::Error::other(format!(
+                    "it was overwritten while this process used it: the bytes at offset {offset} have changed"
+                ))
+            })
+        })
+    }
 }

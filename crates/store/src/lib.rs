@@ -19,7 +19,9 @@ mod error;
 mod id_search;
 mod inventory;
 mod log;
-mod names;
+#[doc(hidden)]
+pub mod names;
+mod ranges;
 mod reader;
 mod snapshot;
 mod stores;
@@ -33,6 +35,7 @@ pub use config::{StoreConfig, StoreLocation};
 pub use error::StoreError;
 pub use inventory::Inventory;
 pub use log::{LogSettings, StoredLog};
+pub use ranges::list_uncovered_ranges;
 pub use snapshot::{ChunkObjects, SnapshotCatalog};
 pub use stores::{StoreTraffic, Stores};
 pub use tasks::{EpochRecord, StateSource};

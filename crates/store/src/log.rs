@@ -10,7 +10,7 @@ use handoff_storage::{History, SUBTREE_LENGTH, Storage, StoreCatalog};
 use handoff_types::{ChainId, Hash};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::bucket::Bucket;
 use crate::catalog::NodeId;
@@ -19,6 +19,8 @@ use crate::stores::Task;
 use crate::{StoreError, Stores};
 
 const MAX_QUERIES: usize = 32;
+/// A client needs no data to send many look-ups by id, so they leave the rest to other queries.
+const MAX_ID_QUERIES: usize = MAX_QUERIES / 2;
 /// Queries download at most this many whole subtrees at once, each of which takes about 40 MB.
 const MAX_DOWNLOADS: usize = 2;
 /// A query that exceeds it continues, so that its repetition finds the cache filled.
@@ -61,6 +63,7 @@ pub struct StoredLog {
     pub(crate) cache: Cache<Hash, Bytes, ByteWeighter>,
     pub(crate) pending_merges: Mutex<BTreeSet<NodeId>>,
     queries: Arc<Semaphore>,
+    id_queries: Arc<Semaphore>,
     pub(crate) downloads: Semaphore,
 }
 
@@ -76,12 +79,18 @@ impl StoredLog {
             cache: Cache::with_weighter(4096, CACHE_BYTES, ByteWeighter),
             pending_merges: Mutex::default(),
             queries: Arc::new(Semaphore::new(MAX_QUERIES)),
+            id_queries: Arc::new(Semaphore::new(MAX_ID_QUERIES)),
             downloads: Semaphore::new(MAX_DOWNLOADS),
         }
     }
 
     pub fn get_stores(&self) -> &Stores {
         &self.stores
+    }
+
+    /// Returns the permit that a query holds while it looks up ids.
+    pub fn acquire_id_permit(&self) -> Result<OwnedSemaphorePermit> {
+        self.id_queries.clone().try_acquire_owned().map_err(|_| StoreError::Overloaded)
     }
 
     /// Runs `query` on a thread of the stores, so that a slow store delays no other request.

@@ -182,7 +182,7 @@ fn main() -> Fallible {
                 None,
                 Randomness::from_os(),
             );
-            synchronizer.enable_restore_threads();
+            synchronizer.enable_worker_threads(8);
             let mut peers = nodes.clone();
             let transport = ChannelTransport {
                 identity: peers.remove(index).0,

@@ -50,10 +50,10 @@ pub struct Backfill {
     /// Blob requests since the last blob arrived.
     blob_attempt_count: usize,
     restore: Option<Restore>,
-    /// Whether a restore has threads of its own.
-    pub has_restore_threads: bool,
-    /// A restore begins only among this many newest entries, since it would outrun pruning.
-    pub max_restored_count: u64,
+    /// The further threads that a restore may use.
+    pub max_thread_count: usize,
+    /// A restore paces the entries before this many newest ones, since it would outrun pruning.
+    pub retained_log_entries: u64,
     /// The last restore stalled below this position, so no other one begins there.
     stalled_end: u64,
     subtrees: SubtreeBackfill,
@@ -84,8 +84,8 @@ impl Backfill {
             scrubber: Scrubber::new(storage.history.clone()),
             subtrees: SubtreeBackfill::new(storage.history.clone()),
             restore: None,
-            has_restore_threads: false,
-            max_restored_count: u64::MAX,
+            max_thread_count: 0,
+            retained_log_entries: u64::MAX,
             stalled_end: 0,
             next_scrub_at: Duration::ZERO,
             searches: BTreeMap::new(),
@@ -180,6 +180,18 @@ impl Backfill {
         self.restore.iter_mut().for_each(|restore| restore.handle_timeout(sent));
     }
 
+    pub fn handle_restored_page(
+        &mut self,
+        sent: &SentRequest,
+        encoded_page: &[u8],
+        requests: &mut Requests,
+        now: Duration,
+    ) {
+        if let Some(restore) = &mut self.restore {
+            restore.handle_page(sent, encoded_page, requests, now);
+        }
+    }
+
     /// Begins a restore of the gap from `position`, if it is long. `sent` has delivered the page before it.
     fn start_restore(
         &mut self,
@@ -189,11 +201,7 @@ impl Backfill {
         now: Duration,
     ) -> Result<(), StorageError> {
         let history = &self.storage.history;
-        let first_retained = history.get_stored_size().saturating_sub(self.max_restored_count);
-        if self.restore.is_some()
-            || sent.has_timed_out
-            || position < self.stalled_end.max(first_retained)
-        {
+        if self.restore.is_some() || sent.has_timed_out || position < self.stalled_end {
             return Ok(());
         }
         let is_long = |Gap { positions, .. }: &Gap| {
@@ -203,7 +211,9 @@ impl Backfill {
         let is_in_file = history.list_stored().iter().any(|stored| stored.contains(&position));
         if let Some(gap) = history.list_gaps()?.into_iter().find(is_long).filter(|_| !is_in_file) {
             let target = (history.clone(), local.view.session.chain_id);
-            self.restore = Some(Restore::new(target, gap, sent, self.has_restore_threads, now));
+            let paced_end = history.get_stored_size().saturating_sub(self.retained_log_entries);
+            self.restore =
+                Some(Restore::new(target, (gap, paced_end), sent, self.max_thread_count, now));
         }
         Ok(())
     }
@@ -391,7 +401,7 @@ impl Backfill {
         let is_valid = match (sent.request, response) {
             (Request::LogRange { .. }, response) => {
                 if let Some(restore) = &mut self.restore {
-                    restore.handle_response(sent, response, requests, now);
+                    restore.handle_refusal(sent, &response, requests, now);
                 }
                 return Ok(());
             }
@@ -442,8 +452,8 @@ impl Backfill {
                 };
                 self.store_page((peer, sent), &page, (size, root), local)?
             }
-            (request @ Request::SubtreeRoots { .. }, Response::SubtreeRoots(page)) => {
-                self.subtrees.store_page(request, &page, now)?
+            (Request::SubtreeRoots { .. }, Response::SubtreeRoots(page)) => {
+                self.subtrees.store_page(sent, &page, now)?
             }
             _ => false,
         };

@@ -6,6 +6,8 @@
 //!
 //! A timeout may be due to this node's own link, which further copies of the page would saturate. So
 //! it reduces the page size, and no peer gets a request for a page while its last one may be in transit.
+//!
+//! The page after a long one is requested at once, so that its transfer overlaps the execution.
 
 use std::time::Duration;
 
@@ -38,6 +40,14 @@ const TIME_PER_HANDOFF: Duration = Duration::from_micros(1200);
 const LARGE_PAGE_BLOCKS: usize = 8;
 const LARGE_PAGE_TRANSACTIONS: usize = 4000;
 const MIN_PAGE_BYTES: usize = 64 << 10;
+/// After a page of this size that has arrived in time, the next one is prefetched.
+const MIN_PREFETCHING_PAGE_BYTES: usize = BLOCK_PAGE_BYTES / 2;
+
+/// The request for the page after the one that the replica is applying.
+enum Prefetch {
+    Outstanding,
+    Received(Box<(SentRequest, Response)>),
+}
 
 enum State {
     Idle,
@@ -57,6 +67,7 @@ enum State {
         height: Height,
         deadline: Duration,
         has_more: bool,
+        prefetch: Option<Prefetch>,
     },
 }
 
@@ -136,6 +147,17 @@ impl CatchUp {
         }
         let now = context.now.monotonic;
         match std::mem::replace(&mut self.state, State::Idle) {
+            State::Applying { peer: Some(peer), height, prefetch: Some(prefetch), .. }
+                if local.head.height >= height =>
+            {
+                requests.record_success(&peer);
+                let trust = Box::new(local.build_trust_chain(context.now.wall_ms));
+                self.state = State::Requesting { peer, trust };
+                if let Prefetch::Received(received) = prefetch {
+                    let (sent, response) = *received;
+                    self.handle_response(&sent, response, local, requests, context);
+                }
+            }
             State::Applying { peer, epoch, height, has_more, .. }
                 if local.head.height >= height =>
             {
@@ -228,6 +250,11 @@ impl CatchUp {
                 self.max_page_bytes = MIN_PAGE_BYTES;
                 self.restart_attempt();
             }
+            (State::Applying { height, prefetch, .. }, Request::CatchUp(request))
+                if request.height == *height =>
+            {
+                (*prefetch, self.max_page_bytes) = (None, MIN_PAGE_BYTES);
+            }
             (State::Downloading { download, .. }, Request::Chunk { .. }) => {
                 download.shrink_window()
             }
@@ -244,6 +271,16 @@ impl CatchUp {
         context: &mut Context,
     ) {
         let (peer, Time { monotonic: now, wall_ms }) = (sent.peer, context.now);
+        if let (
+            State::Applying { peer: Some(asked), height, prefetch, .. },
+            Request::CatchUp(request),
+        ) = (&mut self.state, sent.request)
+            && (*asked, *height) == (peer, request.height)
+            && matches!(prefetch, Some(Prefetch::Outstanding))
+        {
+            *prefetch = Some(Prefetch::Received(Box::new((*sent, response))));
+            return;
+        }
         let is_ahead = Self::is_ahead(&response, local);
         let mut trust = match (std::mem::replace(&mut self.state, State::Idle), sent.request) {
             (State::Downloading { mut download, trust }, Request::Chunk { height, id }) => {
@@ -272,7 +309,11 @@ impl CatchUp {
                 if !sent.has_timed_out {
                     self.max_page_bytes = BLOCK_PAGE_BYTES.min(2 * self.max_page_bytes);
                 }
-                return self.apply_page(peer, page, now);
+                self.apply_page(peer, page, now);
+                if !sent.has_timed_out && sent.response_bytes >= MIN_PREFETCHING_PAGE_BYTES {
+                    self.prefetch_page(&trust, local, requests, context);
+                }
+                return;
             }
             Response::Busy
                 if matches!(
@@ -382,9 +423,28 @@ impl CatchUp {
             has_more: is_large
                 || page.blocks.len() >= LARGE_PAGE_BLOCKS
                 || !page.proof.descendants.is_empty(),
+            prefetch: None,
         };
         self.spare_builder = None;
         self.events.push(SyncEvent::Blocks(page));
+    }
+
+    fn prefetch_page(
+        &mut self,
+        trust: &TrustChain,
+        local: &LocalState,
+        requests: &mut Requests,
+        context: &mut Context,
+    ) {
+        let request = self.build_request(trust, local, context.now.wall_ms);
+        if let State::Applying { peer: Some(peer), height, prefetch, .. } = &mut self.state
+            && request.accepts_blocks
+            && !requests.has_pending_page(peer)
+        {
+            let request = CatchUpRequest { height: *height, ..request };
+            requests.send_request(*peer, Request::CatchUp(request), context);
+            *prefetch = Some(Prefetch::Outstanding);
+        }
     }
 
     fn start_download(
@@ -470,8 +530,14 @@ impl CatchUp {
             tracing::info!(%height, byte_count, stored_chunk_count, "fetched a snapshot");
             match self.finish_download(*download, local) {
                 Ok(()) => {
-                    self.state =
-                        State::Applying { peer: None, epoch, height, deadline, has_more: true }
+                    self.state = State::Applying {
+                        peer: None,
+                        epoch,
+                        height,
+                        deadline,
+                        has_more: true,
+                        prefetch: None,
+                    }
                 }
                 Err(error) => {
                     tracing::error!(%height, %error, "refusing an authenticated snapshot");

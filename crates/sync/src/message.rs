@@ -10,6 +10,8 @@ use handoff_types::*;
 
 /// The first byte of an encoded [`Message::Response`].
 const RESPONSE_TAG: u8 = 1;
+/// The first byte of an encoded [`Response::LogPage`].
+const LOG_PAGE_TAG: u8 = 6;
 pub(crate) const LOG_PAGE_BYTES: usize = 512 << 10;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -189,6 +191,10 @@ impl Request {
         }
     }
 
+    pub(crate) fn is_for_history_page(&self) -> bool {
+        matches!(self, Self::LogPage { .. } | Self::LogRange { .. } | Self::SubtreeRoots { .. })
+    }
+
     /// The size of the largest message that can match this request.
     pub(crate) fn get_max_response_bytes(&self) -> usize {
         match self {
@@ -206,6 +212,11 @@ impl Message {
     pub(crate) fn find_response_id(bytes: &[u8]) -> Option<u64> {
         let id = bytes.strip_prefix(&[RESPONSE_TAG])?.first_chunk()?;
         Some(u64::from_le_bytes(*id))
+    }
+
+    /// Returns the encoded page if `bytes` begin like a [`Response::LogPage`].
+    pub(crate) fn find_log_page(bytes: &[u8]) -> Option<&[u8]> {
+        bytes.strip_prefix(&[RESPONSE_TAG])?.get(size_of::<u64>()..)?.strip_prefix(&[LOG_PAGE_TAG])
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {

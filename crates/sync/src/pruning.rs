@@ -8,6 +8,9 @@
 //!
 //! An epoch is due for deletion only as a whole, because a light client in that epoch may need a
 //! consistency proof from any of its checkpoints. A full disk overrides that.
+//!
+//! A confirmation counts only if this node has dialed the archive's address itself, and expires
+//! after three query intervals. A disk counts as full with less than 1 GiB free.
 
 mod audit;
 mod copies;

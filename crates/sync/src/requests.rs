@@ -1,6 +1,6 @@
 //! Outstanding requests, and the choice of peers.
 //!
-//! A peer that fails is skipped for at most [`MAX_BACKOFF`], and never banned. A request that times
+//! A peer that fails is skipped for a delay of [`PEER_BACKOFF`], and never banned. A request that times
 //! out may be repeated elsewhere, but its late response still counts, so a slow link makes progress.
 //!
 //! Verification that yields nothing is also charged to a budget, which all peers outside the
@@ -15,12 +15,14 @@ use handoff_types::*;
 use crate::budget::{BudgetKey, Budgets};
 use crate::{CatchUpRequest, Message, Request, Response};
 
-const BASE_TIMEOUT: Duration = Duration::from_millis(500);
+const REQUEST_TIMEOUT: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(8));
 /// A new connection needs several round trips to carry a large response.
 const TIMEOUT_ROUND_TRIPS: u32 = 5;
-const MAX_BACKOFF: Duration = Duration::from_secs(4);
+const PEER_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(4));
 /// Each consecutive failure up to this count doubles a peer's timeout and its backoff.
 const MAX_FAILURE_COUNT: u32 = 4;
+/// The most that a peer's earlier log pages add to the timeout of its next one.
+const MAX_PAGE_TIMEOUT_EXTENSION: Duration = Duration::from_secs(2);
 /// How long a peer that is busy, or lacks the data, is skipped.
 const DEFERRAL: Duration = Duration::from_millis(50);
 /// How long a timed-out request and a peer's failures are remembered.
@@ -74,8 +76,20 @@ pub struct SentRequest {
     pub sent_at: Duration,
 }
 
+pub enum ReceivedResponse<'a> {
+    Decoded(Response),
+    /// The encoded page of a [`Request::LogRange`], which the threads of a restore decode.
+    EncodedLogPage(&'a [u8]),
+}
+
+/// The highest recent latency of a peer's log pages, including the late ones.
+struct PageLatency {
+    latency: Duration,
+    measured_at: Duration,
+}
+
 #[derive(Clone, Copy, Default)]
-struct Backoff {
+struct PeerFailures {
     failure_count: u32,
     skipped_until: Duration,
 }
@@ -83,14 +97,16 @@ struct Backoff {
 pub struct Requests {
     randomness: Randomness,
     sent: BTreeMap<u64, SentRequest>,
-    backoffs: BTreeMap<PublicKey, Backoff>,
+    backoffs: BTreeMap<PublicKey, PeerFailures>,
+    page_latencies: BTreeMap<PublicKey, PageLatency>,
     verification_budgets: Budgets,
 }
 
 impl Requests {
     pub fn new(randomness: Randomness) -> Self {
         let verification_budgets = Budgets::new(MAX_VERIFICATION_BURST);
-        Self { randomness, sent: BTreeMap::new(), backoffs: BTreeMap::new(), verification_budgets }
+        let (sent, backoffs, page_latencies) = Default::default();
+        Self { randomness, sent, backoffs, page_latencies, verification_budgets }
     }
 
     pub fn send_request(&mut self, peer: PublicKey, request: Request, context: &mut Context) {
@@ -134,7 +150,12 @@ impl Requests {
         let attempts = self.sent.values().filter(|sent| sent.request.is_repetition_of(&request));
         let timeout_count = attempts.filter(|sent| sent.has_timed_out).count() as u32;
         let exponent = self.get_failure_count(&peer).max(timeout_count).min(max_exponent);
-        let timeout = BASE_TIMEOUT * (1 << exponent) + round_trip * TIMEOUT_ROUND_TRIPS;
+        // Both ends handle pages at a low priority, so a busy host delays them beyond the round trip.
+        let page_latency = self.page_latencies.get(&peer).filter(|_| request.is_for_history_page());
+        let extension = page_latency.map_or(Duration::ZERO, |page| 2 * page.latency);
+        let timeout = REQUEST_TIMEOUT.get_delay(exponent)
+            + round_trip * TIMEOUT_ROUND_TRIPS
+            + extension.min(MAX_PAGE_TIMEOUT_EXTENSION);
         // A random id cannot match a response to a request from before a restart.
         let (id, deadline) = (self.randomness.sample_u64(), context.now.monotonic + timeout);
         let budget_key = context.get_budget_key(&peer);
@@ -161,12 +182,12 @@ impl Requests {
     /// A response that this node did not request from `peer`, or that exceeds the size limit of its
     /// request, is discarded before it is decoded. Its request then times out, as it does after a
     /// response of a later protocol version.
-    pub fn take_response(
+    pub fn take_response<'a>(
         &mut self,
-        (id, bytes): (u64, &[u8]),
+        (id, bytes): (u64, &'a [u8]),
         peer: &Peer,
         context: &Context,
-    ) -> Option<(SentRequest, Response)> {
+    ) -> Option<(SentRequest, ReceivedResponse<'a>)> {
         let sent =
             self.sent.get_mut(&id).filter(|sent| peer.get_identities().contains(&sent.peer))?;
         let is_repeated = std::mem::replace(&mut sent.response_bytes, bytes.len()) > 0;
@@ -174,6 +195,14 @@ impl Requests {
             return None;
         }
         let sent = *sent;
+        let encoded_page = Message::find_log_page(bytes);
+        if encoded_page.is_some() || matches!(sent.request, Request::SubtreeRoots { .. }) {
+            self.record_page_latency(&sent, context.now.monotonic);
+        }
+        if let (Request::LogRange { .. }, Some(encoded_page)) = (sent.request, encoded_page) {
+            self.remove_request(id, &sent);
+            return Some((sent, ReceivedResponse::EncodedLogPage(encoded_page)));
+        }
         let response = match Message::from_bytes(bytes) {
             Ok(Message::Response { response, .. }) => response,
             Err(error) if error.is_unknown_tag() => {
@@ -185,11 +214,23 @@ impl Requests {
                 return None;
             }
         };
+        self.remove_request(id, &sent);
+        Some((sent, ReceivedResponse::Decoded(response)))
+    }
+
+    /// `sent` is the request with `id`, whose response has arrived.
+    fn remove_request(&mut self, id: u64, sent: &SentRequest) {
         self.sent.remove(&id);
         for other in self.sent.values_mut().filter(|other| other.peer == sent.peer) {
             other.is_page_pending &= other.sent_at >= sent.sent_at;
         }
-        Some((sent, response))
+    }
+
+    fn record_page_latency(&mut self, sent: &SentRequest, now: Duration) {
+        let latency = now - sent.sent_at;
+        if self.page_latencies.get(&sent.peer).is_none_or(|highest| latency >= highest.latency) {
+            self.page_latencies.insert(sent.peer, PageLatency { latency, measured_at: now });
+        }
     }
 
     /// Whether a page of blocks from `peer` may be in transit.
@@ -213,6 +254,7 @@ impl Requests {
             !sent.has_timed_out || now < sent.deadline + lifetime
         });
         self.backoffs.retain(|_, backoff| now < backoff.skipped_until + RECORD_LIFETIME);
+        self.page_latencies.retain(|_, page| now < page.measured_at + RECORD_LIFETIME);
         self.verification_budgets.remove_full_budgets(now);
         let mut timeouts = Vec::new();
         for sent in self.sent.values_mut().filter(|sent| !sent.has_timed_out) {
@@ -238,8 +280,7 @@ impl Requests {
         let backoff = self.backoffs.entry(peer).or_default();
         if backoff.skipped_until <= now + DEFERRAL {
             backoff.failure_count = MAX_FAILURE_COUNT.min(backoff.failure_count + 1);
-            backoff.skipped_until =
-                now + MAX_BACKOFF / (1 << (MAX_FAILURE_COUNT - backoff.failure_count));
+            backoff.skipped_until = now + PEER_BACKOFF.get_delay(backoff.failure_count - 1);
         }
     }
 

@@ -1,4 +1,4 @@
-//! Answering the requests of peers.
+//! Responding to the requests of peers.
 //!
 //! Each request reads a bounded amount. The validators that are being served get equal shares of
 //! one byte rate, and all peers outside the validator sets count as one of them. Among those, an
@@ -137,7 +137,7 @@ impl Server {
         self.charge_bytes(peer, (entry_count * TRANSACTION_BYTES) as usize, local, context);
     }
 
-    pub fn answer_request(
+    pub fn respond_to_request(
         &mut self,
         peer: &Peer,
         (id, request): (u64, Request),
@@ -301,8 +301,10 @@ impl Server {
         }
         let Some((checkpoint, snapshot)) = signed else { return Ok(None) };
         let summaries = snapshot.iter_epoch_summaries(request.epoch.next());
-        let handoffs: Vec<_> =
-            summaries.filter_map(|it| it.handoff.clone()).take(HANDOFF_PAGE_LENGTH).collect();
+        let handoffs: Vec<_> = summaries
+            .filter_map(|summary| summary.handoff.clone())
+            .take(HANDOFF_PAGE_LENGTH)
+            .collect();
         if handoffs.len() == HANDOFF_PAGE_LENGTH {
             return Ok(Some(Response::Handoffs(handoffs)));
         }

@@ -16,7 +16,7 @@ use crate::catch_up::CatchUp;
 use crate::initial_state::InitialState;
 use crate::local_blocks::LocalBlocks;
 use crate::pruning::{Pruner, PruningPolicy};
-use crate::requests::{Context, Requests};
+use crate::requests::{Context, ReceivedResponse, Requests};
 use crate::retirement::Retirement;
 use crate::server::Server;
 use crate::trust::TrustChain;
@@ -171,19 +171,16 @@ impl Synchronizer {
     /// Makes this node prune its log. It then confirms nothing as an archive, and validators that
     /// prune can count as holders of its history when it leaves.
     pub fn enable_pruning(&mut self, policy: PruningPolicy) {
-        self.backfill.max_restored_count = policy.retained_log_entries;
+        self.backfill.retained_log_entries = policy.retained_log_entries;
         let pruner = Pruner::new(policy, self.server.storage.history.clone(), self.stores.clone());
         self.retirement.prunable_end_position = Some(Position(pruner.get_prunable_end_position()));
         self.log_role = LogRole::Pruning(Box::new(pruner));
     }
 
-    /// Lets the restore of a long gap verify and write on further threads, which is not deterministic.
-    pub fn enable_restore_threads(&mut self) {
-        self.backfill.has_restore_threads = true;
-    }
-
-    /// Lets a large download verify on up to `thread_count` threads, which is not deterministic.
-    pub fn enable_download_threads(&mut self, thread_count: usize) {
+    /// Lets a large download and the restore of a long gap each use up to `thread_count` further
+    /// threads, which is not deterministic.
+    pub fn enable_worker_threads(&mut self, thread_count: usize) {
+        self.backfill.max_thread_count = thread_count;
         self.catch_up.resources.max_thread_count = thread_count;
     }
 
@@ -281,8 +278,13 @@ impl Synchronizer {
         let validators = local.view.get_validators();
         let context = &mut Context { now, transport, validators };
         if let Some(id) = Message::find_response_id(bytes) {
-            let Some((sent, response)) = requests.take_response((id, bytes), peer, context) else {
-                return Ok(());
+            let (sent, response) = match requests.take_response((id, bytes), peer, context) {
+                Some((sent, ReceivedResponse::Decoded(response))) => (sent, response),
+                Some((sent, ReceivedResponse::EncodedLogPage(page))) => {
+                    self.backfill.handle_restored_page(&sent, page, requests, now.monotonic);
+                    return Ok(());
+                }
+                None => return Ok(()),
             };
             let check = &mut self.catch_up.fork_check;
             if let Some(epoch) = check.find_requested_epoch(&sent, local) {
@@ -312,11 +314,17 @@ impl Synchronizer {
         }
         match Message::from_bytes(bytes) {
             Ok(Message::Request { id, request }) => {
-                self.server.answer_request(peer, (id, request), None, local, context)?;
+                self.server.respond_to_request(peer, (id, request), None, local, context)?;
             }
             Ok(Message::ChangeRequest { id, height, chunk_id, fingerprints }) => {
                 let request = (id, Request::Chunk { height, id: chunk_id });
-                self.server.answer_request(peer, request, Some(&fingerprints), local, context)?;
+                self.server.respond_to_request(
+                    peer,
+                    request,
+                    Some(&fingerprints),
+                    local,
+                    context,
+                )?;
             }
             Ok(Message::HistoryQuery { .. } | Message::ArchiveQuery(_))
                 if !self.server.admit_request(peer, local, context) => {}

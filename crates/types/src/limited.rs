@@ -19,6 +19,7 @@ pub fn exceeds_decoding_limit<T: BorshDeserialize>(bytes: &[u8]) -> bool {
     result.is_err_and(|error| error.get_ref().is_some_and(|cause| cause.is::<LimitError>()))
 }
 
+#[inline]
 fn read_length(reader: &mut impl Read, limit: usize) -> io::Result<usize> {
     let actual = u32::deserialize_reader(reader)? as usize;
     if actual > limit {
@@ -27,8 +28,10 @@ fn read_length(reader: &mut impl Read, limit: usize) -> io::Result<usize> {
     Ok(actual)
 }
 
+#[inline]
 pub(crate) fn read_string<const MAX_BYTES: usize>(reader: &mut impl Read) -> io::Result<String> {
-    let mut bytes = vec![0; read_length(reader, MAX_BYTES)?];
+    let length @ 1.. = read_length(reader, MAX_BYTES)? else { return Ok(String::new()) };
+    let mut bytes = vec![0; length];
     reader.read_exact(&mut bytes)?;
     String::from_utf8(bytes).map_err(io::Error::other)
 }
@@ -43,7 +46,7 @@ pub(crate) fn read_bytes<const MAX_BYTES: usize>(reader: &mut impl Read) -> io::
 }
 
 /// The allocation grows with the items that are present, not with the stated length.
-pub(crate) fn read_list<T: BorshDeserialize, const MAX_LENGTH: usize>(
+pub fn read_list<T: BorshDeserialize, const MAX_LENGTH: usize>(
     reader: &mut impl Read,
 ) -> io::Result<Vec<T>> {
     let length = read_length(reader, MAX_LENGTH)?;

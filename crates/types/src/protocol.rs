@@ -4,7 +4,7 @@
 //! an epoch, so such a payload's encoding names the version that built it, and it replays under that.
 //!
 //! To add a version, give it a constant, make that [`ProtocolVersion::NEWEST`] and list its features
-//! here. `docs/protocol/architecture.md` has the rules that its changes must follow.
+//! here. `crates/types/README.md` has the rules that its changes must follow.
 
 use std::io::{self, Read, Write};
 
@@ -114,6 +114,8 @@ define_features! {
         ValidatorProfiles,
         /// A freeze suspends the validators that were unreachable in `max_inactive_epochs` epochs.
         Suspension,
+        /// While the quorum needs a slow disk, the validators' locks complete a read barrier before its commit.
+        LockQueries,
     }
 }
 

@@ -15,7 +15,7 @@ type Reference = (u16, u16);
 #[derive(Default)]
 pub(crate) struct SignatureCache {
     entries: Vec<(Hash, Signature)>,
-    /// Its range is the ring's length: 6 MiB, or two thirds of a second at 100,000 transfers/s.
+    /// The type's range is the ring's length: 6 MiB, or two thirds of a second at 100,000 transfers/s.
     next_index: u16,
     /// Each set is newest first. The list is empty until the first insertion.
     sets: Vec<[Reference; SET_LENGTH]>,

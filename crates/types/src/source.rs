@@ -63,7 +63,8 @@ mod tests {
             ("fd00::1 fd00::2 fd00:0:0:1::1", 1),
         ];
         for (addresses, expected) in cases {
-            let sources = addresses.split(' ').map(|it| it.parse::<IpAddr>().ok().map(Into::into));
+            let sources =
+                addresses.split(' ').map(|address| address.parse::<IpAddr>().ok().map(Into::into));
             assert_eq!(select_evicted_index(sources), Some(expected), "{addresses}");
         }
     }

@@ -20,6 +20,9 @@ use crate::{
     SigningDomain, Stake, get_encoded_size, is_valid_address,
 };
 
+/// The encoded size of a transfer without a reference.
+pub const MIN_TRANSFER_BYTES: usize = 165;
+
 /// An account is named by its Ed25519 public key.
 pub type AccountId = PublicKey;
 
@@ -229,7 +232,7 @@ pub enum FreeAction {
 }
 
 /// The signed part of a transaction.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct TransactionBody {
@@ -269,6 +272,13 @@ impl TransactionBody {
         self.action.check_form()
     }
 
+    /// Whether its form and its expiry let it execute at chain time `timestamp_ms`.
+    #[inline]
+    pub fn is_valid_at(&self, timestamp_ms: u64, parameters: &crate::Parameters) -> bool {
+        let lifetime_ms = self.expires_at_ms.saturating_sub(timestamp_ms);
+        (1..=parameters.max_expiry_ms).contains(&lifetime_ms) && self.check_form().is_ok()
+    }
+
     /// `key` must be the key of `sender`. A [`Genesis`](crate::Genesis) as `domain` gives a bound
     /// signature, and a [`ChainId`] an unbound one.
     pub fn sign(self, domain: impl Into<SigningDomain>, key: &SigningKey) -> Transaction {
@@ -278,7 +288,7 @@ impl TransactionBody {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Transaction {
@@ -326,8 +336,12 @@ pub enum TransactionError {
 
 impl Transaction {
     /// Returns the bytes of a block's capacity that it takes: its encoded size, or its `work` if that is larger.
+    #[inline]
     pub fn compute_weight(&self) -> usize {
-        get_encoded_size(self) + self.compute_excess_work()
+        match &self.body.action {
+            Action::Transfer { reference, .. } => MIN_TRANSFER_BYTES + reference.len(),
+            _ => get_encoded_size(self) + self.compute_excess_work(),
+        }
     }
 
     /// Returns the length of an application transaction's data, and otherwise 0.

@@ -13,7 +13,7 @@ use crate::{
 
 /// The blocks in flight may precede a cached signature's own, so a few misses prove nothing.
 const MAX_MISSED_BLOCK_COUNT: usize = 32;
-/// A smaller part costs much more for each signature, since fewer of them share a sender.
+/// A smaller part costs much more for each signature, since a batch has a fixed cost.
 const MIN_ITEMS_PER_THREAD: usize = 2048;
 
 /// A signature that this process has found valid, with the digest that it signs.
@@ -118,6 +118,8 @@ impl TransactionVerifier {
         items: &[(&Transaction, &Hash)],
     ) -> Result<(), TransactionError> {
         let part_count = (items.len() / MIN_ITEMS_PER_THREAD).min(self.thread_count).max(1);
+        let sorted_items = (part_count > 1).then(|| group_by_sender(items, part_count));
+        let items = sorted_items.as_deref().unwrap_or(items);
         let mut tasks = items.chunks(items.len().div_ceil(part_count).max(1)).map(|part| {
             let (domain, mut randomness) = (self.domain, self.randomness.fork());
             move || verify_with_digests(domain, part.iter().copied(), &mut randomness)
@@ -131,6 +133,19 @@ impl TransactionVerifier {
                 .try_for_each(|thread| thread.join().expect("verification does not panic"))
         })
     }
+}
+
+/// Orders `items` so that `part_count` equal parts have few senders in common. A batch spends as much on
+/// each distinct sender as on a signature.
+fn group_by_sender<'a>(
+    items: &[(&'a Transaction, &'a Hash)],
+    part_count: usize,
+) -> Vec<(&'a Transaction, &'a Hash)> {
+    let mut groups = vec![Vec::new(); part_count];
+    for &item @ (transaction, _) in items {
+        groups[(usize::from(transaction.body.sender.0[0]) * part_count) >> u8::BITS].push(item);
+    }
+    groups.concat()
 }
 
 impl AsRef<Self> for Transaction {

@@ -63,6 +63,11 @@ pub trait Transport {
         None
     }
 
+    /// The relays of the last verified route to each validator that has no direct connection.
+    fn list_needed_relays(&self) -> Vec<PublicKey> {
+        Vec::new()
+    }
+
     /// The protocol versions that `peer` speaks, if it is connected, directly or through relays.
     fn find_versions(&self, _peer: &PublicKey) -> Option<VersionRange> {
         None

@@ -103,9 +103,13 @@ impl ValidatorSet {
         Ok(Self {
             hash: Domain::ValidatorSet.hash(&members),
             total_stake: members.iter().map(|member| u128::from(member.stake.0)).sum(),
-            index_by_identity: members.iter().map(|m| m.keys.identity_key).zip(0..).collect(),
+            index_by_identity: members
+                .iter()
+                .map(|member| member.keys.identity_key)
+                .zip(0..)
+                .collect(),
             key_table: Arc::new(ConsensusKeyTable::new(
-                members.iter().map(|m| m.keys.consensus_key),
+                members.iter().map(|member| member.keys.consensus_key),
             )),
             members,
         })

@@ -3,6 +3,10 @@
 //! Every node keeps the root of each *subtree*, an aligned run of [`SUBTREE_LENGTH`] entries. If the
 //! entry's subtree was complete at the receipt's checkpoint, the receipt has the path up to that root.
 //! The consistency proof from the subtree's end has the rest of the path in any later log.
+//!
+//! The result has the first `k` hashes of the receipt, and all but the first hash of the
+//! consistency proof, where `2^k` is the largest power of two that divides the link size. The link
+//! fails if a recovery has replaced any of the `2^k` entries before that size.
 
 use handoff_types::merkle::{SUBTREE_LENGTH, compute_proof_root};
 use handoff_types::{Hash, Position, Receipt, SignedCheckpoint};

@@ -15,7 +15,8 @@ use crate::history::{EpochRecord, EpochResponse, History, Read, ReceiptResponse}
 pub(super) fn check_epochs(genesis: &Genesis, history: &History, findings: &mut Findings) {
     let chain_id = genesis.spec.get_chain_id();
     let epochs = &history.epochs;
-    let genesis_set_hash = genesis.spec.build_session().ok().map(|s| s.recipients.get_hash());
+    let genesis_set_hash =
+        genesis.spec.build_session().ok().map(|session| session.recipients.get_hash());
     let is_genesis = |EpochRecord { response, .. }: &EpochRecord| {
         Some(response.validator_set_hash) == genesis_set_hash
             && response.group_key == genesis.transcript.get_group_key()
@@ -34,7 +35,8 @@ pub(super) fn check_epochs(genesis: &Genesis, history: &History, findings: &mut 
     check_handoffs(genesis, history, findings);
     check_versions(history, findings);
 
-    let current = history.epoch_reads.iter().filter_map(|r| Some((r.node_index, r.response?)));
+    let current =
+        history.epoch_reads.iter().filter_map(|read| Some((read.node_index, read.response?)));
     let past = history.past_epochs.iter().map(|past| (past.node_index, past.response));
     for (node_index, response) in current.chain(past) {
         let expected = find_epoch(epochs, response.epoch).map(|record| record.response);
@@ -63,7 +65,7 @@ pub(super) fn check_epochs(genesis: &Genesis, history: &History, findings: &mut 
         findings.add_violation(Promise::P2, message);
     }
     let find_error =
-        |response| verify_receipt(chain_id, epochs, response).err().map(|e| (response, e));
+        |response| verify_receipt(chain_id, epochs, response).err().map(|error| (response, error));
     for (response, error) in history.receipts.par_iter().filter_map(find_error).collect::<Vec<_>>()
     {
         let ReceiptResponse { node_index, position, .. } = response;

@@ -123,7 +123,8 @@ impl Fixture {
         let (validator_set_hash, group_key) =
             (session.recipients.get_hash(), transcript.get_group_key());
         if let Some(previous_index) = self.history.epochs.len().checked_sub(1) {
-            let previous_hash = self.history.handoffs.last().map(|h| h.statement.compute_hash());
+            let previous_hash =
+                self.history.handoffs.last().map(|handoff| handoff.statement.compute_hash());
             let statement = HandoffStatement {
                 chain_id: session.chain_id,
                 epoch,

@@ -29,8 +29,10 @@ fn iter_responses<T>(reads: &[Read<T>]) -> impl Iterator<Item = (&Read<T>, &T)> 
 }
 
 pub(super) fn check_freshness(history: &History, findings: &mut Findings) {
-    let acknowledged =
-        history.submissions.iter().filter_map(|s| Some((s, s.acknowledgement.as_ref()?)));
+    let acknowledged = history
+        .submissions
+        .iter()
+        .filter_map(|submission| Some((submission, submission.acknowledgement.as_ref()?)));
     let epoch_reads = || iter_responses(&history.epoch_reads);
     let balance_reads = || iter_responses(&history.balance_reads);
     let epoch_floor = Floor::new(

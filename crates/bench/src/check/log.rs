@@ -64,7 +64,8 @@ pub(super) struct LogChecker<'a> {
 impl<'a> LogChecker<'a> {
     pub fn new(genesis: &Genesis, balances: ModelBalances, history: &'a History) -> Self {
         let History { submissions, receipts, balance_reads, handoffs, .. } = history;
-        let unsigned = submissions.iter().filter(|s| s.kind == SubmissionKind::BadSignature);
+        let unsigned =
+            submissions.iter().filter(|submission| submission.kind == SubmissionKind::BadSignature);
         let statements = handoffs.iter().map(|handoff| &handoff.statement);
         let signed = receipts
             .iter()
@@ -82,11 +83,9 @@ impl<'a> LogChecker<'a> {
             owners: genesis.spec.validators.iter().map(|validator| validator.account).collect(),
             id_suffixes: Vec::new(),
             unsigned_ids: unsigned.map(|submission| submission.id).collect(),
-            acknowledgements: Claims::new(
-                submissions
-                    .iter()
-                    .filter_map(|s| Some((s.acknowledgement.as_ref()?.position.0, s))),
-            ),
+            acknowledgements: Claims::new(submissions.iter().filter_map(|submission| {
+                Some((submission.acknowledgement.as_ref()?.position.0, submission))
+            })),
             receipts: Claims::new(receipts.iter().map(|response| (response.position.0, response))),
             balance_reads: Claims::new(balance_reads.iter().filter_map(|read| {
                 read.response

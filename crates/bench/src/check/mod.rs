@@ -1,7 +1,7 @@
 //! Checks a history against the promises P1 to P5, as `docs/operators/benchmarking.md` lists them.
 //!
-//! The checker trusts only the genesis file and the opening balances. It has its own model of
-//! balances and validator sets, and shares no logic with the ledger. The final log passes through
+//! The checker trusts only the genesis file and the opening balances. Its models of balances
+//! and of the staking rules share no logic with the ledger. The final log passes through
 //! it once, in order: memory is 16 bytes per entry beside the history and the balances.
 
 mod balances;
@@ -9,10 +9,8 @@ mod epochs;
 #[cfg(test)]
 mod fixture;
 mod freshness;
-mod governance;
 mod log;
 mod staking;
-mod suspension;
 #[cfg(test)]
 mod tests;
 
@@ -116,8 +114,8 @@ impl<'a> Checker<'a> {
     /// `entries` continue the final log, which starts at position 0.
     pub fn check_entries(&mut self, entries: &[LogEntry]) {
         for (entry, hashes) in entries.iter().zip(self.log.compute_hashes(entries)) {
-            self.staking.check_entry(entry, &mut self.findings);
-            self.log.check_entry(entry, hashes, self.staking.get_fees(entry), &mut self.findings);
+            let fees = self.staking.check_entry(entry, &mut self.findings);
+            self.log.check_entry(entry, hashes, fees, &mut self.findings);
         }
     }
 

@@ -16,8 +16,9 @@ fn assert_violation(promise: Promise, expected_text: &str, corrupt: impl FnOnce(
     let mut fixture = Fixture::new();
     corrupt(&mut fixture);
     let violations = fixture.check_history();
-    let is_reported =
-        violations.iter().any(|v| v.promise == promise && v.message.contains(expected_text));
+    let is_reported = violations
+        .iter()
+        .any(|violation| violation.promise == promise && violation.message.contains(expected_text));
     assert!(is_reported, "expected {promise:?} with {expected_text:?}, found {violations:#?}");
 }
 
@@ -42,30 +43,36 @@ fn suspension_without_the_parameter_violates_p4() {
 
 #[test]
 fn second_key_or_set_for_an_epoch_violates_p1() {
-    assert_violation(P1, "node 0 reported", |f| {
-        f.history.epoch_reads[1].response.as_mut().unwrap().group_key.0[9] ^= 1;
+    assert_violation(P1, "node 0 reported", |fixture| {
+        fixture.history.epoch_reads[1].response.as_mut().unwrap().group_key.0[9] ^= 1;
     });
-    assert_violation(P1, "node 1 reported", |f| {
-        f.history.past_epochs[2].response.validator_set_hash.0[0] ^= 1;
+    assert_violation(P1, "node 1 reported", |fixture| {
+        fixture.history.past_epochs[2].response.validator_set_hash.0[0] ^= 1;
     });
-    assert_violation(P1, "do not hash", |f| f.history.epochs[1].validators[3].stake.0 += 1);
-    assert_violation(P1, "not the genesis", |f| f.history.epochs[0].response.group_key.0[9] ^= 1);
-    assert_violation(P1, "another set or key", |f| {
-        f.history.epochs[2].response.group_key.0[9] ^= 1
+    assert_violation(P1, "do not hash", |fixture| {
+        fixture.history.epochs[1].validators[3].stake.0 += 1
+    });
+    assert_violation(P1, "not the genesis", |fixture| {
+        fixture.history.epochs[0].response.group_key.0[9] ^= 1
+    });
+    assert_violation(P1, "another set or key", |fixture| {
+        fixture.history.epochs[2].response.group_key.0[9] ^= 1
     });
 }
 
 #[test]
 fn lost_moved_or_repeated_transfer_violates_p2() {
-    assert_violation(P2, "an acknowledged position is 11", |f| drop(f.log.pop()));
-    assert_violation(P2, "a client recorded", |f| {
-        f.log.swap(TRANSFER, TRANSFER + 2);
-        f.log.iter_mut().zip(0..).for_each(|(entry, index)| entry.position = Position(index));
+    assert_violation(P2, "an acknowledged position is 11", |fixture| drop(fixture.log.pop()));
+    assert_violation(P2, "a client recorded", |fixture| {
+        fixture.log.swap(TRANSFER, TRANSFER + 2);
+        fixture.log.iter_mut().zip(0..).for_each(|(entry, index)| entry.position = Position(index));
     });
-    assert_violation(P2, "twice", |f| {
-        f.log[TRANSFER + 2].transaction = f.log[0].transaction.clone()
+    assert_violation(P2, "twice", |fixture| {
+        fixture.log[TRANSFER + 2].transaction = fixture.log[0].transaction.clone()
     });
-    assert_violation(P2, "before it was created", |f| f.history.submissions[0].scheduled_us = 500);
+    assert_violation(P2, "before it was created", |fixture| {
+        fixture.history.submissions[0].scheduled_us = 500
+    });
 }
 
 #[test]
@@ -93,70 +100,84 @@ fn order_across_drivers_is_checked_beyond_their_clock_error() {
     let mut fixture = Fixture::new();
     set_creation_time(&mut fixture, 500);
     assert_eq!(fixture.check_history().len(), 0);
-    assert_violation(P2, "before it was created", |f| set_creation_time(f, 1500));
+    assert_violation(P2, "before it was created", |fixture| set_creation_time(fixture, 1500));
 }
 
 #[test]
 fn wrong_outcome_or_unsigned_transfer_violates_p2() {
     let overdraft = Outcome::Rejected(Rejection::InsufficientBalance);
-    assert_violation(P2, "a client recorded", |f| f.log[TRANSFER].outcome = overdraft.clone());
-    assert_violation(P2, "from a balance of 96", |f| f.set_outcome(TRANSFER, overdraft));
-    assert_violation(P2, "never validly signed", |f| {
-        f.history.submissions[0].kind = SubmissionKind::BadSignature;
+    assert_violation(P2, "a client recorded", |fixture| {
+        fixture.log[TRANSFER].outcome = overdraft.clone()
+    });
+    assert_violation(P2, "from a balance of 96", |fixture| {
+        fixture.set_outcome(TRANSFER, overdraft)
+    });
+    assert_violation(P2, "never validly signed", |fixture| {
+        fixture.history.submissions[0].kind = SubmissionKind::BadSignature;
     });
 }
 
 #[test]
 fn invalid_receipt_or_rewritten_prefix_violates_p2() {
-    assert_violation(P2, "inclusion proof", |f| f.history.receipts[0].receipt.proof[0].0[0] ^= 1);
-    assert_violation(P2, "receipt of position 0", |f| {
-        f.history.receipts[0].receipt.checkpoint.checkpoint.epoch = Epoch(1);
+    assert_violation(P2, "inclusion proof", |fixture| {
+        fixture.history.receipts[0].receipt.proof[0].0[0] ^= 1
     });
-    assert_violation(P2, "differs from the final log", |f| f.log[0].timestamp_ms += 1);
-    assert_violation(P2, "signed root", |f| f.log[2].timestamp_ms += 1);
+    assert_violation(P2, "receipt of position 0", |fixture| {
+        fixture.history.receipts[0].receipt.checkpoint.checkpoint.epoch = Epoch(1);
+    });
+    assert_violation(P2, "differs from the final log", |fixture| fixture.log[0].timestamp_ms += 1);
+    assert_violation(P2, "signed root", |fixture| fixture.log[2].timestamp_ms += 1);
 }
 
 #[test]
 fn skipped_or_unendorsed_epoch_violates_p3() {
-    assert_violation(P3, "served as epoch 1", |f| drop(f.history.epochs.remove(1)));
-    assert_violation(P3, "has no handoff", |f| f.history.handoffs.truncate(1));
-    assert_violation(P3, "expected the handoff", |f| f.history.handoffs.swap(0, 1));
-    assert_violation(P3, "not signed by the previous", |f| {
-        let message = f.history.handoffs[1].statement.encode_message();
-        f.history.handoffs[1].signature = f.sign_message(2, &message);
+    assert_violation(P3, "served as epoch 1", |fixture| drop(fixture.history.epochs.remove(1)));
+    assert_violation(P3, "has no handoff", |fixture| fixture.history.handoffs.truncate(1));
+    assert_violation(P3, "expected the handoff", |fixture| fixture.history.handoffs.swap(0, 1));
+    assert_violation(P3, "not signed by the previous", |fixture| {
+        let message = fixture.history.handoffs[1].statement.encode_message();
+        fixture.history.handoffs[1].signature = fixture.sign_message(2, &message);
     });
 }
 
 #[test]
 fn epoch_without_a_sufficient_committed_transcript_violates_p3() {
-    assert_violation(P3, "expected over half", |f| {
-        corrupt_last_transcript(f, TranscriptFault::MissingDealer);
-        corrupt_last_transcript(f, TranscriptFault::MissingDealer);
+    assert_violation(P3, "expected over half", |fixture| {
+        corrupt_last_transcript(fixture, TranscriptFault::MissingDealer);
+        corrupt_last_transcript(fixture, TranscriptFault::MissingDealer);
     });
-    assert_violation(P3, "is invalid", |f| corrupt_last_transcript(f, TranscriptFault::WrongShare));
-    assert_violation(P3, "ascending order", |f| f.history.epochs[1].start_position.0 -= 1);
-    assert_violation(P3, "outside its epoch", |f| f.log[TRANSFER - 1].epoch = Epoch(2));
+    assert_violation(P3, "is invalid", |fixture| {
+        corrupt_last_transcript(fixture, TranscriptFault::WrongShare)
+    });
+    assert_violation(P3, "ascending order", |fixture| {
+        fixture.history.epochs[1].start_position.0 -= 1
+    });
+    assert_violation(P3, "outside its epoch", |fixture| fixture.log[TRANSFER - 1].epoch = Epoch(2));
 }
 
 #[test]
 fn early_late_or_lost_stake_change_violates_p4() {
     let change = |epoch| Outcome::StakeChanged { effective_epoch: Epoch(epoch) };
-    assert_violation(P4, "expected effective epoch 3", |f| f.set_outcome(STAKE_CHANGE, change(4)));
-    assert_violation(P4, "expected effective epoch 4", |f| {
-        f.set_outcome(STAKE_CHANGE + 2, change(3))
+    assert_violation(P4, "expected effective epoch 3", |fixture| {
+        fixture.set_outcome(STAKE_CHANGE, change(4))
     });
-    assert_violation(P4, "changes before its freeze", |f| {
-        f.history.epochs[2].validators[1].stake.0 -= 1;
+    assert_violation(P4, "expected effective epoch 4", |fixture| {
+        fixture.set_outcome(STAKE_CHANGE + 2, change(3))
     });
-    assert_violation(P4, "the freeze was due", |f| {
-        f.history.epochs[2].freeze_position = Some(Position(STAKE_CHANGE as u64));
+    assert_violation(P4, "changes before its freeze", |fixture| {
+        fixture.history.epochs[2].validators[1].stake.0 -= 1;
+    });
+    assert_violation(P4, "the freeze was due", |fixture| {
+        fixture.history.epochs[2].freeze_position = Some(Position(STAKE_CHANGE as u64));
     });
 }
 
 #[test]
 fn only_an_unjustified_rejection_violates_p4() {
     let rejection = Outcome::Rejected(Rejection::NotValidator);
-    assert_violation(P4, "wrongly rejected", |f| f.set_outcome(STAKE_CHANGE, rejection.clone()));
+    assert_violation(P4, "wrongly rejected", |fixture| {
+        fixture.set_outcome(STAKE_CHANGE, rejection.clone())
+    });
 
     let mut fixture = Fixture::new();
     let body = &mut fixture.log[STAKE_CHANGE].transaction.body;
@@ -169,10 +190,14 @@ fn only_an_unjustified_rejection_violates_p4() {
 
 #[test]
 fn stale_epoch_or_balance_violates_p5() {
-    assert_violation(P5, "responded with epoch 1", |f| f.history.epoch_reads[1].sent_us = 5000);
-    assert_violation(P5, "at log size 2 to", |f| f.history.balance_reads[0].sent_us = 211);
-    assert_violation(P5, "responded with balance 1", |f| {
-        f.history.balance_reads[1].response.as_mut().unwrap().balance = Amount(1);
+    assert_violation(P5, "responded with epoch 1", |fixture| {
+        fixture.history.epoch_reads[1].sent_us = 5000
+    });
+    assert_violation(P5, "at log size 2 to", |fixture| {
+        fixture.history.balance_reads[0].sent_us = 211
+    });
+    assert_violation(P5, "responded with balance 1", |fixture| {
+        fixture.history.balance_reads[1].response.as_mut().unwrap().balance = Amount(1);
     });
 }
 
@@ -191,8 +216,8 @@ fn drop_outside_a_late_handoff_violates_p4() {
         let outcome = Outcome::StakeChanged { effective_epoch: epoch };
         fixture.replace_entry(position, 0, Action::Withdraw { epoch }, outcome);
     };
-    assert_violation(P4, "cannot apply", |f| withdraw(f, STAKE_CHANGE));
-    assert_violation(P4, "cannot apply", |f| withdraw(f, STAKE_CHANGE + 2));
+    assert_violation(P4, "cannot apply", |fixture| withdraw(fixture, STAKE_CHANGE));
+    assert_violation(P4, "cannot apply", |fixture| withdraw(fixture, STAKE_CHANGE + 2));
     let withdraw_late = |fixture: &mut Fixture, position: usize| {
         withdraw(fixture, position);
         fixture.log[position].timestamp_ms += 1000;
@@ -201,10 +226,10 @@ fn drop_outside_a_late_handoff_violates_p4() {
     withdraw_late(&mut fixture, STAKE_CHANGE + 2);
     assert!(fixture.check_history().is_empty());
     // The next epoch's set still has the member, or the transcript had committed.
-    assert_violation(P4, "changes before its freeze", |f| withdraw_late(f, 3));
-    assert_violation(P4, "cannot apply", |f| {
-        withdraw_late(f, 3);
-        f.history.handoffs[0].statement.log_size = 3;
+    assert_violation(P4, "changes before its freeze", |fixture| withdraw_late(fixture, 3));
+    assert_violation(P4, "cannot apply", |fixture| {
+        withdraw_late(fixture, 3);
+        fixture.history.handoffs[0].statement.log_size = 3;
     });
 }
 
@@ -224,9 +249,9 @@ fn proposal_that_passes_at_another_vote_than_the_deciding_one_violates_p4() {
     let mut fixture = Fixture::new();
     cast_votes(&mut fixture, [0, 1, 2], 2);
     assert!(fixture.check_history().is_empty());
-    assert_violation(P4, "outcome VoteRecorded", |f| cast_votes(f, [0, 1, 2], 1));
-    assert_violation(P4, "outcome VoteRecorded", |f| cast_votes(f, [0, 1, 1], 2));
-    assert_violation(P4, "outcome ProposalPassed", |f| cast_votes(f, [0, 1, 2], 3));
+    assert_violation(P4, "outcome VoteRecorded", |fixture| cast_votes(fixture, [0, 1, 2], 1));
+    assert_violation(P4, "outcome VoteRecorded", |fixture| cast_votes(fixture, [0, 1, 1], 2));
+    assert_violation(P4, "outcome ProposalPassed", |fixture| cast_votes(fixture, [0, 1, 2], 3));
 }
 
 #[test]

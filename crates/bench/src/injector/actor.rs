@@ -343,7 +343,9 @@ impl NetworkInput for KeysInput {
     }
 
     fn get_epoch_state(&self) -> Option<&Arc<EpochState>> {
-        let Self::EpochState(epoch_state) = self else { return None };
+        let (Self::EpochState(epoch_state) | Self::PredictedFreeze(epoch_state)) = self else {
+            return None;
+        };
         Some(epoch_state)
     }
 }

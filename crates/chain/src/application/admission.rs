@@ -6,6 +6,12 @@ use crate::ExecutionContext;
 
 /// No result has an effect on execution. The defaults suit an application without fees.
 pub trait Admission {
+    /// May return true if [`crate::Execution::check_transaction`] accepts each of `transactions`, which
+    /// spares a node those calls.
+    fn are_accepted(&self, _context: &ExecutionContext, _transactions: &[&Transaction]) -> bool {
+        false
+    }
+
     /// Lets a node admit only those transactions of a sender whose fees it can pay together. `None`
     /// sets no limit.
     fn get_spending(

@@ -48,6 +48,16 @@ pub(crate) fn check_transaction(
     context: &ExecutionContext,
     transaction: &Transaction,
 ) -> Result<(), Refusal> {
+    check_chain_rules(application, context, transaction)?;
+    application.check_transaction(context, &transaction.body)
+}
+
+/// The part of [`check_transaction`] that is the same for every application.
+pub(crate) fn check_chain_rules(
+    application: &dyn Application,
+    context: &ExecutionContext,
+    transaction: &Transaction,
+) -> Result<(), Refusal> {
     if let Some(first_epoch) = application.get_validator_policy().get_bound_signature_epoch()
         && first_epoch <= context.epoch_state.get_epoch()
         && !transaction.has_bound_signature()
@@ -65,7 +75,7 @@ pub(crate) fn check_transaction(
     {
         return Err(Refusal::InsufficientWork { expected, actual });
     }
-    application.check_transaction(context, &transaction.body)
+    Ok(())
 }
 
 /// Why a transaction gets no log entry in the present state.

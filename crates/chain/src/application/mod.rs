@@ -9,8 +9,8 @@ mod validators;
 use std::any::Any;
 
 pub use admission::{Admission, Cost, Spending};
-pub(crate) use execution::check_transaction;
 pub use execution::{Execution, ExecutionContext, Refusal};
+pub(crate) use execution::{check_chain_rules, check_transaction};
 use handoff_types::{Genesis, GenesisError};
 pub(crate) use persistence::Restorer;
 pub use persistence::{ApplicationChunks, ApplicationLayout, Persistence, ValueCache};

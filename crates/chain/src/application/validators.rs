@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_epoch::Reachability;
 use handoff_types::{
     AccountId, Epoch, EpochState, Genesis, GenesisError, Parameters, ProvenKeys, Rejection, Stake,
-    Validator, ValidatorSet,
+    TransactionBody, Validator, ValidatorSet,
 };
 
 use crate::ExecutionContext;
@@ -41,6 +41,16 @@ pub(crate) fn load_state<T>(load: impl FnOnce() -> T) -> T {
 pub trait ValidatorPolicy: Any {
     /// Returns the set that the next freeze copies. [`ValidatorSet::new`] must accept its members.
     fn get_pending_set(&self) -> &ProvenSet;
+
+    /// Estimates the set that a freeze selects if the system transactions in `changes` execute first. Their
+    /// signatures are unverified. A wrong result only lengthens the gate, but it must be a valid set too.
+    fn predict_next_set(
+        &self,
+        _context: &ExecutionContext,
+        _changes: &[TransactionBody],
+    ) -> ProvenSet {
+        self.get_pending_set().clone()
+    }
 
     /// Returns whether `epoch` freezes in the next block, before its duration has passed.
     fn is_freeze_requested(&self, _epoch: Epoch) -> bool {

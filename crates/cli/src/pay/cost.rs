@@ -1,4 +1,7 @@
 //! What the rows of a file cost, with their fees.
+//!
+//! With an account fee, that takes a look-up of each recipient, which a payment skips if the
+//! balance covers that fee for all of them.
 
 use std::collections::BTreeSet;
 

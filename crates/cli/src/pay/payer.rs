@@ -1,5 +1,9 @@
 //! Pays the open rows of a journal in rounds. A round reads the log up to the present, and then
 //! submits the rows that it lacks, until the end of the [period](super::plan).
+//!
+//! The payer waits up to 60 s for a row's transactions to expire before it reports `unpaid`, and
+//! stops once no row has got a result for 90 s. A second command with the same journal waits for
+//! the first.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +21,7 @@ use super::cost::Cost;
 use super::journal::Journal;
 use super::plan::Plan;
 use super::reader::ChainReader;
-use crate::accounts::RETRY_INTERVAL;
+use crate::checkpoint_wait::RETRY_INTERVAL;
 use crate::output::print_progress;
 
 /// This concurrency sustains 10,000 payments a second at a commit latency of up to 800 ms.

@@ -3,10 +3,10 @@
 use std::net::{SocketAddr, TcpListener};
 
 use anyhow::{Context, Result};
-use handoff_client::NodeClient;
+use handoff_client::{NodeClient, sign_action};
 use handoff_devnet::{CONFIG_FILE, LocalNode, Process};
 use handoff_node::files::{Config, WriteMode, write_genesis};
-use handoff_types::Epoch;
+use handoff_types::{Action, Epoch, Parameters, Randomness};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -74,6 +74,44 @@ async fn transfers_reads_and_handoffs_commit_without_one_link_and_a_third_node()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restarted_validators_dial_a_former_validator_that_is_their_only_relay() -> Result<()> {
+    let parameters = Parameters {
+        epoch_duration_ms: SHORT_EPOCH_MS,
+        checkpoint_interval_ms: 200,
+        ..Parameters::default()
+    };
+    let cluster = Cluster::create_with_accounts(parameters, 2, false, |_| {})?;
+    for local in &cluster.nodes {
+        edit_config(local, |config| config.limits.max_observers = 0)?;
+    }
+    cluster.local.start_nodes(TIMEOUT).await?;
+    // Nodes 0 to 2 move to other ports, so each has a link only to node 3, which cannot dial them.
+    let (members, mut silent_listeners) = (&cluster.nodes[..3], Vec::new());
+    for local in members {
+        stop_node(local).await?;
+        let previous = edit_config(local, |config| config.listen_address.set_port(0))?;
+        silent_listeners.push(TcpListener::bind(previous.listen_address)?);
+        local.start_process().await?;
+        wait_until(async || local.node.client.check_readiness().await.is_ok()).await?;
+        wait_for_handoffs(&local.node.client, 1).await?;
+    }
+    let (chain_id, key) = (&cluster.local.network.chain_id, KEYS.derive_owner_key(3));
+    let leave = sign_action(chain_id, &key, Action::Leave {}, &mut Randomness::from_seed(1));
+    let node = cluster.get_node(0);
+    retry_request(async || node.submit_transaction(&leave).await).await?;
+    wait_for_handoffs(node, 4).await?;
+    assert_eq!(retry_request(async || node.get_current_epoch().await).await?.validators.len(), 3);
+    for (local, nonce) in members.iter().zip(0..) {
+        stop_node(local).await?;
+        local.start_process().await?;
+        commit_transfer(&local.node.client, nonce).await?;
+        wait_for_handoffs(&local.node.client, 1).await?;
+    }
+    assert_eq!(read_metric(node, "handoff_relayed_peers").await, Some(2.0));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn node_with_another_genesis_is_refused_and_both_logs_and_statuses_name_both_hashes()
 -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
@@ -81,7 +119,7 @@ async fn node_with_another_genesis_is_refused_and_both_logs_and_statuses_name_bo
     let mut spec = genesis.spec.clone();
     spec.created_at_ms += 1;
     let keys: Vec<_> = (0..4).map(|index| KEYS.derive_online_keys(index)).collect();
-    let randomness = &mut handoff_types::Randomness::from_seed(1);
+    let randomness = &mut Randomness::from_seed(1);
     let other_genesis = handoff_dkg::ceremony::run_local(&spec, &keys, randomness)?;
     let directory = tempfile::tempdir()?;
     write_genesis(&directory.path().join("genesis.json"), &other_genesis)?;
@@ -176,7 +214,7 @@ async fn unread_streams_of_any_route_close_their_connections_and_others_are_serv
     let paths = ["/metrics", "/v1/status", "/health/live", "/openapi.json"].into_iter().cycle();
     let mut connections: JoinSet<_> =
         paths.take(CONNECTION_COUNT).map(|path| request_without_reading(address, path)).collect();
-    // The budget of 96 MiB has room for six connections with 4,000 empty responses each.
+    // The budget of 96 MiB has capacity for six connections with 4,000 empty responses each.
     for _ in 0..CONNECTION_COUNT - 6 {
         tokio::time::timeout(TIMEOUT, connections.join_next())
             .await?

@@ -1,5 +1,6 @@
-//! Batch submission with failover. A batch is costly to repeat, so it is not hedged. It moves to
-//! another node after an error, or when its node has failed.
+//! Batch submission with failover. A batch moves to another node after an error, or when its node has
+//! failed. It is costly to repeat, so it is hedged only once, within the budget, and only after a later
+//! request has been acknowledged. It has then probably committed, and the second node responds at once.
 //!
 //! While a node acknowledges other requests, its slow or failed ones neither make it suspect nor are
 //! abandoned. Otherwise a backlog makes most nodes suspect, and the rest get all the load.
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use futures_util::stream::{FuturesOrdered, StreamExt};
 use handoff_api::binary::{LENGTH_BYTES, encode_batch};
-use handoff_api::{BatchItem, Commit, MAX_BATCH_SIZE, MAX_BODY_BYTES};
+use handoff_api::{BatchItem, Commit, MAX_BATCH_SIZE, MAX_BODY_BYTES, TransactionStatus};
 use handoff_types::{Transaction, get_encoded_size};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -18,7 +19,7 @@ use tokio::time::Instant;
 use super::health::Node;
 use super::pool::contains_node;
 use super::refusals::Refusals;
-use super::{Backoff, Client, State, SubmitError, wait_for_replacement};
+use super::{Client, RetryDelay, State, SubmitError, wait_for_replacement};
 use crate::node::DEFAULT_TIMEOUT;
 use crate::{ClientError, get_unix_time_ms};
 
@@ -28,6 +29,9 @@ const INITIAL_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 /// This many transactions of a batch count as one active submission, so that the active ones fit the
 /// nodes' default queues. The retries of an unlimited backlog would take the nodes' CPU time.
 const TRANSACTIONS_PER_PERMIT: usize = 8;
+
+/// An open batch checks at this interval whether it needs a hedge.
+const HEDGE_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// The progress of one transaction of a batch.
 struct Slot<'a> {
@@ -91,6 +95,18 @@ async fn send_attempt(
     tokio::select! {
         result = client.submit_encoded_batch(body, transaction_count) => result,
         () = wait_for_timeout => Err(ClientError::Timeout { url: client.get_url().into(), timeout }),
+    }
+}
+
+type Response = Result<TransactionStatus, ClientError>;
+
+fn list_responses(
+    result: Result<Vec<BatchItem>, ClientError>,
+    transaction_count: usize,
+) -> Vec<Response> {
+    match result {
+        Ok(items) => items.into_iter().map(|item| Ok(item.into_result()?)).collect(),
+        Err(error) => vec![Err(error); transaction_count],
     }
 }
 
@@ -177,7 +193,7 @@ impl Client {
 
     /// Resends the transactions that have no result until all have one.
     async fn retry_batch(&self, slots: &mut [Slot<'_>], report_results: impl Fn(&[usize])) {
-        let (mut backoff, mut timeouts) = (Backoff::default(), HashMap::new());
+        let (mut backoff, mut timeouts) = (RetryDelay::default(), HashMap::new());
         let mut next_attempt = NextAttempt::Immediate;
         while let Some(first_open) = slots.iter().find(|slot| slot.result.is_none()) {
             if let NextAttempt::AfterBackoff(min_delay) = next_attempt {
@@ -206,13 +222,83 @@ impl Client {
                 None => NextAttempt::AfterBackoff(Duration::ZERO),
             };
             if count_open_slots(slots) < open_count {
-                backoff = Backoff::default();
+                backoff = RetryDelay::default();
                 report_results(&committed_indices);
             }
         }
     }
 
-    /// Sends one request. `node` has not refused the first open slot.
+    /// Returns the node for the hedge of a request to `node`, once that request is overdue.
+    async fn wait_for_hedge(
+        &self,
+        node: &Arc<Node>,
+        slots: &[&mut Slot<'_>],
+        started_at: Instant,
+    ) -> Arc<Node> {
+        // Under overload, a hedge would only displace other transactions.
+        let is_candidate = |other: &Arc<Node>| {
+            !Arc::ptr_eq(node, other)
+                && other.update_window(|window| window.has_spare_capacity(slots.len()))
+                && slots.iter().all(|slot| !contains_node(slot.refusals.get_failed_nodes(), other))
+        };
+        let mut was_overdue = false;
+        loop {
+            tokio::time::sleep(HEDGE_POLL_INTERVAL).await;
+            let State { pool, hedging, .. } = &mut *self.state.lock();
+            let is_overdue =
+                hedging.is_batch_overdue(started_at, pool.is_slow(node), Instant::now());
+            // After a stall all responses arrive together, so a request must stay overdue.
+            if std::mem::replace(&mut was_overdue, is_overdue)
+                && is_overdue
+                && let Some(other) = pool.select_fast(is_candidate)
+                && hedging.acquire_budget(slots.len())
+            {
+                return other;
+            }
+        }
+    }
+
+    /// Hedges a request to `node` when that is due. Returns only if the second node's response leaves
+    /// nothing to retry, since the first request may still succeed.
+    async fn run_hedge(
+        &self,
+        node: &Arc<Node>,
+        slots: &[&mut Slot<'_>],
+        started_at: Instant,
+        timeout: Duration,
+    ) -> (Arc<Node>, Vec<BatchItem>) {
+        let other = self.wait_for_hedge(node, slots, started_at).await;
+        let guard = self.state.lock().pool.start_request(&other, slots.len());
+        let body = encode_batch(slots.iter().map(|slot| slot.transaction));
+        let is_retryable = |item: &_| matches!(item, BatchItem::Error { error } if error.retryable);
+        match send_attempt(&other, body, slots.len(), timeout).await {
+            Ok(items) if !items.iter().any(is_retryable) => return (other, items),
+            result => self.record_responses(&other, &list_responses(result, slots.len())),
+        };
+        drop(guard);
+        std::future::pending().await
+    }
+
+    /// Updates the window of `node` and the hedges' budget. Returns the number of acknowledgements.
+    fn record_responses(&self, node: &Node, responses: &[Response]) -> usize {
+        let State { hedging, randomness, .. } = &mut *self.state.lock();
+        let acknowledged_count = responses.iter().filter(|response| response.is_ok()).count();
+        let iter_retry_times =
+            || responses.iter().filter_map(|response| response.as_ref().err()?.get_retry_after());
+        if acknowledged_count > 0 {
+            node.record_acknowledgements(acknowledged_count, Instant::now());
+            hedging.replenish_budget(acknowledged_count);
+        }
+        if let Some(retry_after) = iter_retry_times().max() {
+            let refused_count = iter_retry_times().count();
+            node.update_window(|window| {
+                window.record_refusals(refused_count, retry_after, randomness);
+            });
+        }
+        acknowledged_count
+    }
+
+    /// Sends one request, and possibly its hedge. `node` has not refused the first open slot.
     async fn send_open_slots(
         &self,
         node: &Arc<Node>,
@@ -228,40 +314,28 @@ impl Client {
         let _guard = self.state.lock().pool.start_request(node, slots.len());
         let excluded = slots[0].refusals.get_refusing_nodes().iter().chain([node]).collect();
         let failed_nodes = slots[0].refusals.get_failed_nodes();
-        let result = tokio::select! {
+        let (responder, result) = tokio::select! {
             biased;
-            result = send_attempt(node, body, slots.len(), *timeout) => result,
+            result = send_attempt(node, body, slots.len(), *timeout) => (node.clone(), result),
+            (other, items) = self.run_hedge(node, &slots, started_at, *timeout) => (other, Ok(items)),
             other = wait_for_replacement(&self.state, node, excluded, failed_nodes, slots.len()) => {
                 return NextAttempt::Replacement(other);
             }
         };
-        let responses: Vec<_> = match result {
-            Ok(items) => {
-                items.into_iter().map(BatchItem::into_result).map(|result| Ok(result?)).collect()
+        let node = &responder;
+        if let Err(error) = &result {
+            if matches!(error, ClientError::Timeout { .. }) {
+                *timeout *= 2;
             }
-            Err(error) => {
-                if matches!(error, ClientError::Timeout { .. }) {
-                    *timeout *= 2;
-                }
-                if error.is_retryable() && error.get_code().is_none() {
-                    node.mark_suspect();
-                }
-                vec![Err(error); slots.len()]
+            if error.is_retryable() && error.get_code().is_none() {
+                node.mark_suspect();
             }
-        };
-        let State { pool, hedging, randomness, .. } = &mut *self.state.lock();
-        let acknowledged_count = responses.iter().filter(|response| response.is_ok()).count();
-        let iter_retry_times =
-            || responses.iter().filter_map(|response| response.as_ref().err()?.get_retry_after());
-        if acknowledged_count > 0 {
-            node.record_acknowledgements(acknowledged_count, Instant::now());
-            hedging.replenish_budget(acknowledged_count);
         }
-        if let Some(retry_after) = iter_retry_times().max() {
-            let refused_count = iter_retry_times().count();
-            node.update_window(|window| {
-                window.record_refusals(refused_count, retry_after, randomness);
-            });
+        let responses = list_responses(result, slots.len());
+        let acknowledged_count = self.record_responses(node, &responses);
+        let State { pool, hedging, .. } = &mut *self.state.lock();
+        if acknowledged_count > 0 {
+            hedging.record_latency(started_at, Instant::now());
         }
         let mut min_backoff = (responses.len() < slots.len()).then_some(Duration::ZERO);
         for (slot, response) in slots.into_iter().zip(responses) {

@@ -73,6 +73,10 @@ impl SilenceDetector {
         self.liveness
     }
 
+    pub fn get_interval(&self) -> Duration {
+        self.interval
+    }
+
     pub fn get_deadline(&self) -> Option<Instant> {
         self.deadline
     }
@@ -185,7 +189,13 @@ mod tests {
     const INTERVAL: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS);
 
     fn build_heartbeat(uptime_ms: u64) -> Heartbeat {
-        Heartbeat { uptime_ms, height: 0, interval_ms: HEARTBEAT_INTERVAL_MS, forwarding_ms: None }
+        Heartbeat {
+            uptime_ms,
+            height: 0,
+            interval_ms: HEARTBEAT_INTERVAL_MS,
+            forwarding_ms: None,
+            lag_ms: 0,
+        }
     }
 
     fn run_detector(
@@ -214,7 +224,7 @@ mod tests {
                 deliveries.next_if(|(_, (arrival_ms, _))| *arrival_ms <= time_ms)
             {
                 detector.record_heartbeat(
-                    Heartbeat { uptime_ms, height, interval_ms, forwarding_ms: None },
+                    Heartbeat { uptime_ms, height, interval_ms, forwarding_ms: None, lag_ms: 0 },
                     time_ms,
                     now,
                 );

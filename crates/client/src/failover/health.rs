@@ -9,22 +9,22 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use handoff_api::Heartbeat;
+use handoff_types::Backoff;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::detector::{Liveness, SilenceDetector};
 use super::monitor::Monitor;
+use super::progress::Progress;
 use super::window::SendWindow;
 use crate::NodeClient;
 
-const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(200);
-const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+const PROBE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(2));
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node with an overtaken request is suspect only after this long without an acknowledgement.
 /// Suspicion moves all of its requests, and healthy nodes on a busy machine are late now and then.
 const MIN_UNRESPONSIVE_DURATION: Duration = Duration::from_millis(200);
-const UNKNOWN_MS: u64 = u64::MAX;
 
 #[derive(Default)]
 struct Health {
@@ -54,9 +54,8 @@ pub(super) struct Node {
     /// The flag is derived from `health`, so that a scan of the pool takes no locks.
     is_available: AtomicBool,
     failure: Notify,
-    /// The figure of the newest heartbeat, or [`UNKNOWN_MS`] without a stream.
-    forwarding_ms: AtomicU64,
-    /// Whether a selection has passed over the node for that figure, since the last stream ended.
+    pub progress: Progress,
+    /// Whether a selection has passed over the node for its progress, since the last stream ended.
     was_avoided: AtomicBool,
     /// The height in the newest heartbeat of any available node of the pool.
     chain_height: Arc<AtomicU64>,
@@ -79,15 +78,15 @@ impl Drop for RequestGuard {
 
 impl Node {
     pub fn new(client: NodeClient, chain_height: Arc<AtomicU64>) -> Arc<Self> {
-        let (health, window, failure, was_avoided) = Default::default();
-        let (is_available, forwarding_ms) = (true.into(), UNKNOWN_MS.into());
+        let (health, window, failure, progress, was_avoided) = Default::default();
+        let is_available = true.into();
         Arc::new(Self {
             client,
             health,
             window,
             is_available,
             failure,
-            forwarding_ms,
+            progress,
             was_avoided,
             chain_height,
         })
@@ -155,30 +154,25 @@ impl Node {
         let was_avoided = self.was_avoided.swap(false, Ordering::Relaxed);
         let is_idle = health.monitored_request_count == 0 && health.is_live() && !was_avoided;
         if is_idle {
-            self.forget_forwarding_time();
+            self.progress.clear_figures();
             health.has_monitor = false;
             health.detector.stop_monitoring();
         }
         is_idle
     }
 
-    pub fn get_forwarding_ms(&self) -> Option<u64> {
-        Some(self.forwarding_ms.load(Ordering::Relaxed)).filter(|time_ms| *time_ms != UNKNOWN_MS)
-    }
-
-    pub fn forget_forwarding_time(&self) {
-        self.forwarding_ms.store(UNKNOWN_MS, Ordering::Relaxed);
-    }
-
-    /// Keeps the heartbeat stream open, which shows when the node forwards quickly again.
+    /// Keeps the heartbeat stream open, which shows when the node is no longer slow.
     pub fn record_avoidance(&self) {
         self.was_avoided.store(true, Ordering::Relaxed);
     }
 
     pub fn record_heartbeat(&self, heartbeat: Heartbeat) {
-        self.forwarding_ms.store(heartbeat.forwarding_ms.unwrap_or(UNKNOWN_MS), Ordering::Relaxed);
         let (chain_height, now) = (self.chain_height.load(Ordering::Relaxed), Instant::now());
-        self.update_detector(|detector| detector.record_heartbeat(heartbeat, chain_height, now));
+        let interval = self.update_detector(|detector| {
+            detector.record_heartbeat(heartbeat, chain_height, now);
+            detector.get_interval()
+        });
+        self.progress.record_heartbeat(&heartbeat, interval, now);
         if self.is_available() {
             self.chain_height.store(heartbeat.height, Ordering::Relaxed);
         }
@@ -232,7 +226,7 @@ impl Node {
 }
 
 async fn probe_until_ready(node: Weak<Node>) {
-    let mut interval = MIN_PROBE_INTERVAL;
+    let mut interval = PROBE_BACKOFF.first_delay;
     loop {
         sleep(interval).await;
         let Some(node) = node.upgrade().filter(|node| node.health.lock().is_suspect) else {
@@ -241,7 +235,7 @@ async fn probe_until_ready(node: Weak<Node>) {
         if node.client.with_timeout(PROBE_TIMEOUT).check_readiness().await.is_ok() {
             return node.update_health(|health| health.is_suspect = false);
         }
-        interval = (interval * 2).min(MAX_PROBE_INTERVAL);
+        interval = PROBE_BACKOFF.get_next_delay(interval);
     }
 }
 

@@ -34,7 +34,10 @@ pub(super) struct HedgePolicy {
     latencies: VecDeque<Duration>,
     last_sample_at: Option<Instant>,
     delay: Option<Duration>,
+    median_latency: Duration,
     newest_acknowledged_start: Option<Instant>,
+    /// The same without responses in under half of the median, which are to committed transactions.
+    newest_committed_start: Option<Instant>,
     last_speculative_hedge_at: Option<Instant>,
     /// The acknowledgements that would restore the whole budget.
     hedge_debt: usize,
@@ -56,8 +59,15 @@ impl HedgePolicy {
     }
 
     pub fn record_acknowledgement(&mut self, started_at: Instant, now: Instant) {
-        self.newest_acknowledged_start = self.newest_acknowledged_start.max(Some(started_at));
         self.replenish_budget(1);
+        self.record_latency(started_at, now);
+    }
+
+    pub fn record_latency(&mut self, started_at: Instant, now: Instant) {
+        self.newest_acknowledged_start = self.newest_acknowledged_start.max(Some(started_at));
+        if 2 * (now - started_at) >= self.median_latency {
+            self.newest_committed_start = self.newest_committed_start.max(Some(started_at));
+        }
         if !acquire_interval(&mut self.last_sample_at, now, SAMPLE_INTERVAL) {
             return;
         }
@@ -65,14 +75,28 @@ impl HedgePolicy {
         self.latencies.push_front(now - started_at);
         if self.latencies.len() >= MIN_SAMPLE_COUNT {
             let mut latencies = Vec::from(self.latencies.clone());
-            let index = latencies.len() * 9 / 10;
-            let percentile = *latencies.select_nth_unstable(index).1;
+            latencies.sort_unstable();
+            self.median_latency = latencies[latencies.len() / 2];
+            let percentile = latencies[latencies.len() * 9 / 10];
             self.delay = Some((percentile * 5 / 4).clamp(MIN_DELAY, MAX_DELAY));
         }
     }
 
     pub fn is_overtaken(&self, started_at: Instant) -> bool {
         self.newest_acknowledged_start > Some(started_at)
+    }
+
+    /// Returns whether a batch has probably committed, although its node has not responded. Unless that
+    /// node `is_slow`, the batch must be late and overtaken by far, as it is not in a general backlog.
+    pub fn is_batch_overdue(&self, started_at: Instant, is_slow: bool, now: Instant) -> bool {
+        let delay = self.get_delay();
+        match is_slow {
+            true => self.newest_committed_start > Some(started_at),
+            false => {
+                now >= started_at + delay
+                    && self.newest_committed_start > Some(started_at + delay / 4)
+            }
+        }
     }
 
     pub fn replenish_budget(&mut self, acknowledged_count: usize) {
@@ -100,6 +124,23 @@ impl HedgePolicy {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_batch_is_overdue_only_once_a_later_one_has_taken_a_usual_time() {
+        let (mut policy, start) = (HedgePolicy::default(), Instant::now());
+        let get_time = |time_ms| start + Duration::from_millis(time_ms);
+        for time_ms in (0..1000).step_by(100) {
+            policy.record_latency(get_time(time_ms), get_time(time_ms + 400));
+        }
+        for (later_start_ms, now_ms, expected) in
+            [(1300, 1310, [false; 2]), (1100, 1600, [true, false]), (1200, 1600, [true; 2])]
+        {
+            policy.record_latency(get_time(later_start_ms), get_time(now_ms));
+            let actual = [true, false]
+                .map(|is_slow| policy.is_batch_overdue(get_time(1000), is_slow, get_time(now_ms)));
+            assert_eq!(actual, expected, "overtaken by the request of {later_start_ms} ms");
+        }
+    }
 
     #[test]
     fn after_a_burst_each_hedge_costs_ten_acknowledgements() {

@@ -6,7 +6,7 @@
 //! | Responds with 429 | Retries after a backoff, within the node's retry budget (see [`window`]) |
 //! | Fails, and is the last one left | Retries after an exponential backoff with jitter |
 //! | Stops its heartbeats | Sends all of its open attempts to a live node too (see [`detector`]) |
-//! | Reports that it forwards much more slowly than most | Starts no attempt there while another node has capacity |
+//! | Forwards or executes much later than most | Starts no attempt there while another node has capacity (see [`progress`]) |
 //! | Does not respond | Keeps the attempt open and hedges on another node (see [`hedging`]) |
 //! | Responds with `expired` | Returns [`SubmitError::Refused`] |
 //! | Responds with another 4xx | Asks every other node (see [`refusals`]) |
@@ -23,6 +23,7 @@ mod health;
 mod hedging;
 mod monitor;
 mod pool;
+mod progress;
 mod queue;
 mod refusals;
 mod window;
@@ -34,11 +35,11 @@ use bytes::Bytes;
 use futures_util::future::{FutureExt, OptionFuture};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use handoff_api::{ApiError, Commit};
-use handoff_types::{Hash, Randomness, Transaction};
+use handoff_types::{Backoff, Hash, Randomness, Transaction};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use self::backoff::{Backoff, MAX_BACKOFF};
+use self::backoff::{RETRY_BACKOFF, RetryDelay};
 use self::health::Node;
 use self::hedging::HedgePolicy;
 use self::pool::Pool;
@@ -115,14 +116,15 @@ async fn wait_for_replacement(
         (!other.is_heartbeat_overdue() && hedging.acquire_budget(transaction_count))
             .then_some(other)
     };
-    let mut retry_delay = detector::TIMER_SLACK;
+    let backoff = Backoff { first_delay: detector::TIMER_SLACK, ..RETRY_BACKOFF };
+    let mut retry_delay = backoff.first_delay;
     loop {
         node.wait_for_failure().await;
         if let Some(replacement) = select_replacement() {
             return replacement;
         }
         sleep(retry_delay).await;
-        retry_delay = (2 * retry_delay).min(MAX_BACKOFF);
+        retry_delay = backoff.get_next_delay(retry_delay);
     }
 }
 
@@ -248,7 +250,7 @@ impl Client {
             in_flight: Vec::new(),
             failed_node: None,
             refusals: Refusals::default(),
-            backoff: Backoff::default(),
+            backoff: RetryDelay::default(),
             backoff_end: None,
             was_overtaken: false,
             wake_at: Instant::now(),
@@ -294,7 +296,7 @@ struct Submission<'a, Observer> {
     in_flight: Vec<Request>,
     failed_node: Option<Arc<Node>>,
     refusals: Refusals,
-    backoff: Backoff,
+    backoff: RetryDelay,
     /// The last error delays the replacement of a silent node until this time.
     backoff_end: Option<Instant>,
     /// Whether the newest request was already overtaken at the previous wake-up.

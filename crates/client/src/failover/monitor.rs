@@ -32,7 +32,7 @@ impl Monitor {
             let is_complete = timeout(STREAM_TIMEOUT, self.read_stream()).await == Ok(Some(()));
             if !is_complete || Instant::now() < next_request_at {
                 self.update_detector(SilenceDetector::stop_monitoring);
-                self.node.upgrade().inspect(|node| node.forget_forwarding_time());
+                self.node.upgrade().inspect(|node| node.progress.clear_figures());
                 sleep_until(next_request_at).await;
                 self.update_detector(|detector| detector.start_monitoring(Instant::now()));
             }

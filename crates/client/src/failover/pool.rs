@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use handoff_api::FORWARDING_MARGIN_MS;
 use handoff_types::Randomness;
 
 use super::health::{Node, RequestGuard};
@@ -87,21 +86,12 @@ impl Pool {
         })
     }
 
-    /// Returns whether at least half of the nodes with heartbeats forward much faster than `node`. A
-    /// minority of false figures can thus make no honest node slow.
-    fn is_slow(&self, node: &Node) -> bool {
-        let Some(limit_ms) =
-            node.get_forwarding_ms().and_then(|time_ms| time_ms.checked_sub(FORWARDING_MARGIN_MS))
-        else {
-            return false;
-        };
-        let times_ms = self.nodes.iter().filter_map(|other| other.get_forwarding_ms());
-        let balance: isize = times_ms.map(|time_ms| if time_ms < limit_ms { 1 } else { -1 }).sum();
-        balance >= 0
+    pub fn is_slow(&self, node: &Node) -> bool {
+        node.progress.is_slow(self.nodes.iter().map(|other| &other.progress))
     }
 
     /// Returns the next node that satisfies `predicate`, is available, has capacity and is not slow.
-    fn select_fast(&mut self, predicate: impl Fn(&Arc<Node>) -> bool) -> Option<Arc<Node>> {
+    pub fn select_fast(&mut self, predicate: impl Fn(&Arc<Node>) -> bool) -> Option<Arc<Node>> {
         (0..self.nodes.len()).find_map(|_| {
             self.next_index = (self.next_index + 1) % self.nodes.len();
             let node = &self.nodes[self.next_index];
@@ -117,7 +107,7 @@ impl Pool {
     }
 
     /// Selects a node that is not `excluded`. It prefers available ones, then those with capacity, and
-    /// then those that forward quickly.
+    /// then those that are not slow.
     pub fn select_any(&mut self, excluded: &[Arc<Node>]) -> Option<Arc<Node>> {
         if let Some(node) = self.select_fast(|node| !contains_node(excluded, node)) {
             return Some(node);
@@ -166,8 +156,9 @@ impl Pool {
         };
         let first_index = self.next_index;
         let candidates = (0..RETRY_CANDIDATE_COUNT).map_while(|_| self.select_next(is_candidate));
-        let node = candidates
-            .max_by_key(|node| node.get_last_acknowledgement().max(node.get_last_heartbeat()));
+        let node = Vec::from_iter(candidates).into_iter().max_by_key(|node| {
+            (!self.is_slow(node), node.get_last_acknowledgement().max(node.get_last_heartbeat()))
+        });
         // Scanning the candidates must not take their turns at first attempts.
         self.next_index = first_index;
         node.or_else(|| self.select_next(is_allowed))

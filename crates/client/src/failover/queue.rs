@@ -1,5 +1,8 @@
 //! Where submissions wait: for one of the client's permits, and then for capacity in the
 //! [window](super::window) of a node. Both queues are in order of arrival, and retries come first.
+//!
+//! Eight transactions of a batch count as one submission. A waiting submission fails unsent, as
+//! `Unresolved` with `overloaded`, after half of the time to its expiry or to the timeout.
 
 use std::sync::Arc;
 use std::time::Duration;

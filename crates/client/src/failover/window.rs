@@ -12,7 +12,7 @@ use std::time::Duration;
 use handoff_types::Randomness;
 use tokio::time::Instant;
 
-use super::backoff::Backoff;
+use super::backoff::RetryDelay;
 
 const ACKNOWLEDGEMENTS_PER_REFUSAL: usize = 4;
 /// This many refusals delay no other transaction, because a refusal may be specific to its sender.
@@ -27,7 +27,7 @@ pub(super) struct SendWindow {
     /// The node gets nothing before this time.
     closed_until: Option<Instant>,
     /// The backoff grows while the node acknowledges nothing.
-    backoff: Backoff,
+    backoff: RetryDelay,
 }
 
 impl Default for SendWindow {
@@ -42,6 +42,11 @@ impl SendWindow {
     /// much, so that batches are not fragmented.
     pub fn get_size(&self) -> usize {
         self.size
+    }
+
+    /// Returns whether the node has never refused, or has since acknowledged much more than is in flight.
+    pub fn has_spare_capacity(&self, transaction_count: usize) -> bool {
+        2 * (self.in_flight_count + transaction_count) <= self.size && !self.is_closed()
     }
 
     pub fn has_capacity(&self) -> bool {
@@ -64,7 +69,7 @@ impl SendWindow {
         let count = self.acknowledgement_count + transaction_count;
         self.size = self.size.saturating_add(count / ACKNOWLEDGEMENTS_PER_REFUSAL);
         self.acknowledgement_count = count % ACKNOWLEDGEMENTS_PER_REFUSAL;
-        self.backoff = Backoff::default();
+        self.backoff = RetryDelay::default();
     }
 
     /// The refused transactions must still count as in flight.

@@ -1,4 +1,9 @@
 //! Asks all providers at once, and decides how long to wait for the silent ones.
+//!
+//! Each provider has the full request timeout. Providers that are linked by `with_alternatives`
+//! leave one that has ignored a probe for 5 s only if more than half of the providers agree, and
+//! one of them has proved a higher checkpoint from after the start of the call. Short pages of
+//! handoffs share one request timeout for every 1,000 handoffs.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -2,6 +2,10 @@
 //!
 //! One provider supplies a page. Its entries are returned only if they lie within the trusted log, which
 //! all providers were compared with. So a backlog costs one comparison, and not one for each page.
+//!
+//! A provider is skipped if its page names another generation than the handoffs, or serves a cursor
+//! that the newest recovery has replaced. Until a recovered chain has reached its
+//! `first_trusted_epoch`, a call fails with `stale`.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -5,6 +5,11 @@
 //! | Lower than the highest that any provider or the state proves | The provider is ignored |
 //! | Equal to the state's | A conflict is a fork |
 //! | Higher than the state's | A conflict with the state means that its history was replaced |
+//!
+//! A handoff without its `generation_preimage` counts as generation 0, so a provider that withholds
+//! one only lowers its own rank. The client takes a missing preimage from any provider, at its
+//! first call and before it decides a conflict. If none has it, the client may stop although its
+//! history is the recovered one.
 
 use futures_util::future::join_all;
 

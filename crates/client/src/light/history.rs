@@ -1,5 +1,14 @@
 //! Obtains the handoffs that precede the trusted state: at a trusted hash, and for a state that
 //! lacks them. Without them, a client cannot detect that a recovery has discarded its epoch.
+//!
+//! A trusted hash changes nothing if the state has advanced beyond its statement within the
+//! trusting period. It also resolves a fork, since an older message of the same generation is no
+//! conflict.
+//!
+//! A clock that is ahead when trust is restored leaves no trace, because the first checkpoint
+//! replaces the period's start with its own timestamp. If the clock was ahead by more than the
+//! trusting period, the client counts from the stored checkpoint once the clock is right. Without a
+//! checkpoint, or after that period, it needs the trusted hash again.
 
 use std::collections::VecDeque;
 use std::time::Duration;

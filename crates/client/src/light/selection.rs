@@ -1,4 +1,11 @@
 //! Compares the providers' proofs with each other, and selects the highest valid one.
+//!
+//! - A provider that refuses a receipt or a balance is compared by its newest checkpoint. Its
+//!   `not_found` counts only if that checkpoint verifies.
+//! - A missing consistency proof is tolerated only after `pruned`, and only if the client trusts no
+//!   log yet.
+//! - A provider whose checkpoint has a retired key counts as unavailable, with the retryable code
+//!   `stale`, unless that checkpoint is newer in time than the trusted one.
 
 use std::cmp::Reverse;
 

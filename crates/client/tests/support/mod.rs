@@ -56,6 +56,7 @@ pub struct MockNode {
     /// The delay of everything that the node sends.
     pub send_delay: watch::Sender<Duration>,
     pub forwarding_ms: watch::Sender<u64>,
+    pub height: watch::Sender<u64>,
     pub heartbeat_count: watch::Sender<usize>,
     submission_count: Arc<AtomicUsize>,
     started_at: Instant,
@@ -101,8 +102,9 @@ async fn stream_heartbeats(State(node): State<MockNode>) -> Response {
         let sent_at = Instant::now() - send_delay;
         let heartbeat = Heartbeat {
             uptime_ms: (sent_at - node.started_at).as_millis() as u64,
-            height: 0,
+            height: *node.height.borrow(),
             interval_ms: 20,
+            lag_ms: 0,
             forwarding_ms: Some(*node.forwarding_ms.borrow()),
         };
         let line = serde_json::to_string(&heartbeat).map(|json| json + "\n");
@@ -124,6 +126,7 @@ impl MockNode {
             behavior: watch::Sender::new(behavior),
             send_delay: Default::default(),
             forwarding_ms: Default::default(),
+            height: Default::default(),
             heartbeat_count: Default::default(),
             submission_count: Arc::default(),
             started_at: Instant::now(),

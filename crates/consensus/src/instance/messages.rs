@@ -103,9 +103,11 @@ impl Consensus {
                     let peer_delay = Duration::from_millis(delay_ms.into());
                     self.resignation.record_pong(delay.max(self.own_votes.sync_delay), peer_delay);
                 }
-                self.health[sender].unanswered_pings.take_if(|_| can_sign);
+                self.health[sender].outstanding_pings.take_if(|_| can_sign);
+                self.health[sender].declined_at =
+                    available_ms.is_none_or(|time_ms| time_ms == 0).then_some(now);
                 if let Some(available_ms) = available_ms {
-                    self.health[sender].answered_at = Some(now);
+                    self.health[sender].last_pong_at = Some(now);
                     let presence = (sender, Duration::from_millis(available_ms.into()));
                     self.succession.record_presence(&self.condition, presence, now);
                 }
@@ -205,12 +207,19 @@ impl Consensus {
             let signers = certificate.quorum.votes.signers.list(&self.context.validators);
             self.health.record_activity(signers.unwrap_or_default(), now);
         }
+        if certificate.kind == VoteKind::Prepare
+            && let Some(arrived_at) = self.monitor.find_arrival_time(round)
+        {
+            let is_own = self.outbox.is_own(self.leadership.leader)
+                && round >= self.leadership.takeovers.first_round;
+            self.resignation.record_certificate(now.saturating_sub(arrived_at), is_own);
+        }
         if certificate.kind == VoteKind::Commit {
             let delay = self.monitor.record_commit(&self.condition, (round, is_current_term), now);
             delay.into_iter().for_each(|delay| self.condition.record_commit_delay(delay));
             // A stall lasts while one term after another times out soon after its first commits.
             if is_timely && self.is_term_settled(now) {
-                self.monitor.backoff.last_timely_commit_at = Some(now);
+                self.monitor.timeout_scale.last_timely_commit_at = Some(now);
             }
         }
     }

@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use handoff_signer::{Membership, SafetyRules, Voter};
 use handoff_types::{
-    Certificate, ChainHead, Epoch, Hash, Height, ProtocolVersion, Term, Time, ValidatorIndex,
-    VoteDomains,
+    Certificate, ChainHead, Epoch, Hash, Height, ProtocolVersion, Term, Time, Validator,
+    ValidatorIndex, VoteDomains,
 };
 
 pub use following::Acceptance;
@@ -61,6 +61,8 @@ pub struct Consensus {
     next_ping_at: Duration,
     /// Since when this node has been able to sign, and has run without a stall.
     available_since: Option<Duration>,
+    /// The last time at which this node followed a term in which a standby had replaced it.
+    replaced_at: Option<Duration>,
 
     router: VoteRouter,
     spare_voters: SpareVoters,
@@ -112,6 +114,7 @@ impl Consensus {
             condition: NetworkCondition::new(tuning),
             next_ping_at: now,
             available_since: None,
+            replaced_at: None,
             router: VoteRouter::default(),
             spare_voters: SpareVoters::default(),
             aggregator: Aggregator::new(context.clone()),
@@ -151,11 +154,12 @@ impl Consensus {
             }
         }
         self.condition = previous.condition.carry_over(self.context.tuning);
-        self.monitor.backoff = previous.monitor.backoff;
-        self.monitor.backoff.start_term(&self.condition, 0, now);
-        self.monitor.backoff.last_timely_commit_at = Some(now);
+        self.monitor.timeout_scale = previous.monitor.timeout_scale;
+        self.monitor.timeout_scale.start_term(&self.condition, 0, now);
+        self.monitor.timeout_scale.last_timely_commit_at = Some(now);
         (self.available_since, self.resignation) = (previous.available_since, previous.resignation);
-        self.own_votes = previous.own_votes.carry_over();
+        (self.own_votes, self.replaced_at) =
+            (previous.own_votes.carry_over(), previous.replaced_at);
         // A leader gains no time by rotating its keys, or by passing the switch to a standby.
         let is_staying = |index| validators.find_account(&previous_validators[index].account);
         if previous.leadership.leader.and_then(is_staying).is_some() {
@@ -276,6 +280,7 @@ impl Consensus {
     pub fn set_membership(&mut self, membership: Option<Membership>) {
         let EpochContext { ref domains, epoch, start_block_hash, .. } = *self.context;
         self.outbox.own_index = membership.as_ref().map(|membership| membership.index);
+        tracing::trace!(%epoch, stake = self.context.validators.sum_stake(self.outbox.own_index), "has stake");
         self.voter = membership.map(|membership| Voter {
             domains: domains.clone(),
             epoch,
@@ -360,6 +365,13 @@ impl Consensus {
     /// Records a validator's announcement of its usual vote delay. A slow validator gets no role.
     pub fn record_vote_delay(&mut self, index: ValidatorIndex, delay: Duration) {
         self.health[index].vote_delay = delay;
+    }
+
+    /// Records which validators are not in the next set. They should not propose the switch.
+    pub fn set_leavers(&mut self, is_leaving: impl Fn(&Validator) -> bool) {
+        for index in self.context.iter_indices() {
+            self.health[index].is_leaving = is_leaving(&self.context.validators[index]);
+        }
     }
 
     /// Returns the mean payload size of the recently committed blocks.

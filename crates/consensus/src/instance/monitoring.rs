@@ -6,6 +6,8 @@ use handoff_signer::SafetyRules;
 use handoff_types::{Certificate, Threshold, ValidatorIndex, VoteKind, VotingRecord};
 
 use super::Consensus;
+use crate::health::is_within;
+use crate::leaders::Leadership;
 use crate::{Certificates, ConsensusMessage, RoundTrips};
 
 /// One ping in this many also goes to a validator whose response is overdue.
@@ -55,7 +57,9 @@ impl Consensus {
             tuning.block_interval.mul_f64(self.condition.slowdown) + tuning.processing_margin;
         let timeout = timeout + 2 * self.condition.get_load_allowance();
         // An inclusion request takes four timeouts, which the backoff keeps within half a term.
-        (timeout * self.monitor.backoff.initial_factor).min(tuning.term_duration / 8).max(timeout)
+        (timeout * self.monitor.timeout_scale.initial_factor)
+            .min(tuning.term_duration / 8)
+            .max(timeout)
     }
 
     /// Whether a timeout began the followed term.
@@ -191,12 +195,21 @@ impl Consensus {
             self.monitor.record_own_stall(now);
             self.available_since = None;
         }
+        let Leadership { leader, takeovers, .. } = &self.leadership;
+        // Whatever made a standby replace this node would probably recur in its next term.
+        if !self.outbox.is_own(*leader)
+            && takeovers.former_leaders.iter().any(|index| self.outbox.is_own(*index))
+        {
+            self.replaced_at = Some(now);
+        }
         let has_recovered = self.find_voting_record(safety).is_some();
         // Voters do not dispute a handover that skips a validator which finds itself slow.
-        let is_slow = |index| self.health[index].vote_delay > self.condition.max_vote_delay;
+        let max_vote_delay = self.condition.get_max_leader_vote_delay();
+        let is_slow = |index| self.health[index].vote_delay > max_vote_delay;
         let is_available = has_recovered
             && !self.core.lacks_committed_block()
-            && !self.outbox.own_index.is_some_and(is_slow);
+            && !self.outbox.own_index.is_some_and(is_slow)
+            && !is_within(self.replaced_at, self.context.tuning.term_duration, now);
         self.available_since = is_available.then_some(self.available_since.unwrap_or(now));
         let deadline = self.outbox.deadline.take().unwrap_or(now);
         self.condition.record_lateness(now.saturating_sub(deadline));

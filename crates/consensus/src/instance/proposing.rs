@@ -140,8 +140,13 @@ impl Consensus {
             get_round_trip,
             now,
         };
-        let (next_leader, is_due) =
-            self.succession.plan_handover(&view, (&self.leadership, &self.monitor, &self.health));
+        // A replaced leader that has restarted does not decline. Only its proof prevents a dispute.
+        let replaced_leaders = match self.context.has_presence_proofs() {
+            true => &self.leadership.takeovers.former_leaders[..],
+            false => &[],
+        };
+        let records = (&self.leadership, &self.monitor, &self.health);
+        let (next_leader, is_due) = self.succession.plan_handover(&view, records, replaced_leaders);
         let is_due = is_due
             && (!self.context.has_presence_proofs()
                 || self.succession.can_skip_to(&view, next_leader));

@@ -7,7 +7,7 @@ use handoff_types::{Header, Height, Time, ValidatorIndex, VotingRecord, planted_
 
 use super::Consensus;
 use crate::leaders::{LeaderFault, LeaderLink, Observation, Policy, Role, Tip};
-use crate::{ConsensusMessage, Effect, Proposal, Recipients, RoundTrips};
+use crate::{ConsensusMessage, Effect, Proposal, Recipients, RoundTrips, Routing};
 
 impl Consensus {
     /// Whether the term began without a timeout, or has outlasted the backlog of that timeout.
@@ -22,6 +22,9 @@ impl Consensus {
     }
 
     /// Reports this leader's delay in `proposal`, and resigns with it if that delay is too long.
+    ///
+    /// A leader of several groups also resigns to a standby that stays in the set, if it leaves itself.
+    /// Its switch would give the next epoch a random first leader, which may have stopped since its `Ready`.
     pub(super) fn report_own_delay(&mut self, proposal: &mut Proposal, now: Duration) {
         let (delay, round) = (self.resignation.get_persistent_delay(), proposal.header.round);
         proposal.delay_ms = delay.as_millis().try_into().unwrap_or(u16::MAX);
@@ -32,8 +35,13 @@ impl Consensus {
             && self.core.boundary.is_none()
             && self.is_term_settled(now)
             && !self.leadership.takeovers.has_resigned;
-        if can_resign && self.resignation.should_resign(&self.condition) {
-            tracing::info!(epoch = %self.context.epoch, %round, ?delay, "this leader is slow, so it resigns");
+        let Routing { groups, standbys, .. } = &proposal.routing;
+        let is_leaving = self.health[proposal.header.proposer].is_leaving
+            && groups.len() > 1
+            && now >= self.planner.standby_named_at + self.context.tuning.handover_notice
+            && standbys.first().is_some_and(|standby| !self.health[*standby].is_leaving);
+        if can_resign && (is_leaving || self.resignation.should_resign(&self.condition)) {
+            tracing::info!(epoch = %self.context.epoch, %round, ?delay, is_leaving, "this leader resigns");
             (proposal.max_gap_ms, self.leadership.takeovers.has_resigned) = (0, true);
         }
     }
@@ -90,7 +98,13 @@ impl Consensus {
             round_trip.or_else(|| get_round_trip(leadership.leader?)).is_none();
         let (rank, round_trip) =
             (if are_both_disconnected { 0 } else { rank }, round_trip.unwrap_or_default());
-        self.get_uncertified_takeover_time().is_none().then_some(Role::Standby { rank, round_trip })
+        // The successor may be silent only because this node's handover has yet to reach it.
+        let is_own_tip_uncertified =
+            self.last_proposal.zip(leadership.tip).is_some_and(|(last, tip)| {
+                last.hash == tip.hash && last.round > self.core.get_highest_id().0
+            });
+        (self.get_uncertified_takeover_time().is_none() && !is_own_tip_uncertified)
+            .then_some(Role::Standby { rank, round_trip })
     }
 
     /// Once the leader is silent, follows a standby's claim or makes this node's own. The leader

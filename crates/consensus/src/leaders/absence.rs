@@ -1,6 +1,6 @@
 //! How a leader and its voters agree that a candidate is absent, before a handover skips it.
 //!
-//! The leader's proposals list each candidate that it does not hear. Every voter asks that candidate to
+//! The leader's proposals list each candidate from which it receives nothing. Every voter asks that candidate to
 //! sign the proposal's hash, and forwards the signature to the leader, which then does not skip it. A
 //! voter that has received no signature in time does not dispute the skip. So a candidate cannot respond only to
 //! the voters, and a voter cannot vouch for a candidate that has stopped.

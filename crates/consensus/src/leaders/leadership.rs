@@ -43,7 +43,7 @@ pub(crate) struct Takeovers {
     pub claim: Option<(ValidatorIndex, Round)>,
     pub spent_standbys: Vec<ValidatorIndex>,
     /// The validators that this node has followed before, starting with the term's first leader.
-    former_leaders: Vec<ValidatorIndex>,
+    pub former_leaders: Vec<ValidatorIndex>,
     /// The present leader extends its predecessors' blocks below this round.
     pub first_round: Round,
     /// Whether this node has resigned. If no standby has followed, it keeps the term.

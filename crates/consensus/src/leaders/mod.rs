@@ -8,7 +8,6 @@
 //! | Gets nothing committed, censors or overstays | A view change | `policy`, `view_change` |
 
 mod absence;
-mod backoff;
 mod leadership;
 mod monitor;
 mod pacer;
@@ -16,9 +15,9 @@ mod policy;
 mod resignation;
 mod schedule;
 mod succession;
+mod timeout_scale;
 mod view_change;
 
-use backoff::Backoff;
 pub(crate) use leadership::{Leadership, Tip};
 pub(crate) use monitor::LeaderMonitor;
 pub(crate) use pacer::Pacer;
@@ -26,4 +25,5 @@ pub(crate) use policy::{LeaderFault, LeaderLink, Observation, Policy, Role};
 pub(crate) use resignation::Resignation;
 pub use schedule::Schedule;
 pub(crate) use succession::Succession;
+use timeout_scale::TimeoutScale;
 pub(crate) use view_change::ViewChange;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use handoff_types::{Header, Payload, Round};
 
-use super::Backoff;
+use super::TimeoutScale;
 use super::pacer::{compute_interval, compute_pace_allowance, get_pace_margin};
 use crate::condition::NetworkCondition;
 
@@ -26,7 +26,7 @@ pub(super) enum ExpectedGap {
 
 #[derive(Default)]
 pub(crate) struct LeaderMonitor {
-    pub backoff: Backoff,
+    pub timeout_scale: TimeoutScale,
     /// When the term began, or the last term of the previous epoch if its leader has stayed.
     pub leading_since: Duration,
     pub term_started_at: Duration,
@@ -77,9 +77,10 @@ impl LeaderMonitor {
         chain_time_ms: u64,
         now: Duration,
     ) {
-        self.backoff.start_term(condition, timeout_count, now);
+        self.timeout_scale.start_term(condition, timeout_count, now);
         let inherited = std::mem::take(&mut self.inherited);
-        *self = Self { backoff: self.backoff, inherited, ..Self::new(chain_time_ms, now) };
+        *self =
+            Self { timeout_scale: self.timeout_scale, inherited, ..Self::new(chain_time_ms, now) };
     }
 
     /// The epoch's first block follows the last message of the `tail`, if its leader has led that too.
@@ -172,9 +173,9 @@ impl LeaderMonitor {
         let oldest = self.undecided.front().copied().filter(|(oldest, _)| *oldest <= round);
         self.undecided.retain(|(undecided_round, _)| *undecided_round > round);
         let delay = oldest.map(|(_, arrived_at)| now.saturating_sub(arrived_at));
-        delay.into_iter().for_each(|delay| self.backoff.record_commit_delay(delay));
+        delay.into_iter().for_each(|delay| self.timeout_scale.record_commit_delay(delay));
         if is_current_term {
-            self.backoff.record_progress(condition, now.saturating_sub(self.term_started_at));
+            self.timeout_scale.record_progress(condition, now.saturating_sub(self.term_started_at));
         }
         delay
     }
@@ -190,6 +191,12 @@ impl LeaderMonitor {
 
     pub fn count_undecided(&self) -> usize {
         self.undecided.len()
+    }
+
+    /// Returns when the undecided proposal of `round` arrived.
+    pub fn find_arrival_time(&self, round: Round) -> Option<Duration> {
+        let proposal = self.undecided.iter().rfind(|(other, _)| *other == round);
+        proposal.map(|(_, arrived_at)| *arrived_at)
     }
 
     /// Returns when the term's oldest undecided proposal arrived.

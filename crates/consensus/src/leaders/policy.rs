@@ -95,18 +95,18 @@ impl Policy<'_> {
     /// Returns the factor of the deadlines that cause a complaint. No other leader would be faster in
     /// a congested network, and a view change adds to its load.
     fn get_complaint_factor(self) -> u32 {
-        self.monitor.backoff.factor.max(1 + u32::from(self.condition.is_congested()))
+        self.monitor.timeout_scale.factor.max(1 + u32::from(self.condition.is_congested()))
     }
 
     fn get_takeover_margin(self) -> Duration {
-        self.condition.tuning.takeover_margin * self.monitor.backoff.factor
+        self.condition.tuning.takeover_margin * self.monitor.timeout_scale.factor
     }
 
     /// Returns when the next proposal is due. A new leader may learn of its turn up to a round trip
     /// later than this node, and then builds a block of everything that is pending.
     fn get_proposal_deadline(self) -> Duration {
         let stage_timeout = self.condition.get_stage_timeout();
-        let factor = self.monitor.backoff.factor;
+        let factor = self.monitor.timeout_scale.factor;
         self.monitor.last_message_at
             + match (self.monitor.expected_gap, self.leader_link) {
                 (ExpectedGap::NewLeader, LeaderLink::Connected(round_trip)) => {
@@ -172,7 +172,8 @@ impl Policy<'_> {
 
     /// An overloaded node cannot tell silence from slowness, and would lead no better.
     pub fn can_take_over(self) -> bool {
-        self.condition.get_wake_delay() <= self.get_takeover_margin()
+        self.condition.get_wake_delay()
+            <= self.condition.tuning.max_wake_delay * self.monitor.timeout_scale.factor
     }
 
     /// Returns the first fault that the leader has or will have without a further event, and from when.
@@ -182,7 +183,7 @@ impl Policy<'_> {
         // Under overload, or soon after a view change, a silent leader is more likely busy, and only
         // its commits count.
         let is_timing_reliable = observed.is_term_settled
-            && condition.get_wake_delay() <= condition.tuning.takeover_margin;
+            && condition.get_wake_delay() <= condition.tuning.max_wake_delay;
         let is_absent = observed.has_declined_term
             || (matches!(self.leader_link, LeaderLink::Disconnected)
                 && !observed.has_connected_standby);
@@ -226,11 +227,14 @@ impl Policy<'_> {
         (delay_if_resumed(deadline), fault)
     }
 
-    /// A voter cannot tell padding from load, so `voted_bytes` count up to one full block.
+    /// A voter cannot tell padding from load, so `voted_bytes` count up to one full block. Their time
+    /// overlaps the allowance for a more distant quorum, since a leader could otherwise use both.
     fn get_commit_deadline(self, voted_bytes: usize) -> Duration {
         let (monitor, condition) = (self.monitor, self.condition);
         let payload_bytes = voted_bytes.min(MAX_PAYLOAD_BYTES) + condition.block_bytes;
-        let timeout = condition.get_commit_timeout() + compute_transfer_time(payload_bytes);
+        let transfer_time = compute_transfer_time(payload_bytes);
+        let timeout = condition.get_commit_timeout()
+            + transfer_time.saturating_sub(condition.get_distance_allowance());
         let next_block_at = monitor.get_next_block_time(condition);
         let waiting_since =
             next_block_at.min(monitor.get_oldest_inherited_time().unwrap_or(Duration::MAX));
@@ -240,7 +244,7 @@ impl Policy<'_> {
     /// Whether chain time is behind by more than the clock drift, and advances at under half speed.
     fn is_chain_time_stalled(self, now: Time) -> bool {
         let monitor = self.monitor;
-        let min_age = Duration::from_millis(MAX_CLOCK_DRIFT_MS / 2) * monitor.backoff.factor;
+        let min_age = Duration::from_millis(MAX_CLOCK_DRIFT_MS / 2) * monitor.timeout_scale.factor;
         monitor.first_proposal.is_some_and(|(first_at, first_ms)| {
             let age = monitor.last_message_at.saturating_sub(first_at);
             age > min_age
@@ -253,7 +257,7 @@ impl Policy<'_> {
 /// Returns by how much a leader may exceed its term. It may have to find an absent candidate, commit
 /// a command and a tail, find an absent candidate of the next epoch, and give notice.
 pub(super) fn get_grace_period(monitor: &LeaderMonitor, condition: &NetworkCondition) -> Duration {
-    let commit_timeout = condition.get_commit_timeout() * monitor.backoff.factor;
+    let commit_timeout = condition.get_commit_timeout() * monitor.timeout_scale.factor;
     (4 * commit_timeout).max(5 * condition.tuning.handover_notice)
 }
 

@@ -3,6 +3,9 @@
 //! Each pong and each proposal reports its sender's delay. A leader stays if most peers are slow too,
 //! and unless it is much slower than the previous one was. So a general shortage causes no resignation,
 //! and a load that slows any leader causes one.
+//!
+//! Pings do not show a queue that only the blocks wait in. So a leader also resigns if its certificates
+//! take ever longer, and much longer than those of the previous leader took from their blocks' arrival.
 
 use std::time::Duration;
 
@@ -20,6 +23,10 @@ pub(crate) struct Resignation {
     pub build_delay: Duration,
     /// The delay in the last proposal of another leader.
     previous_leader_delay: Duration,
+    /// The times from this leader's last proposals to their certificates. Newest first.
+    certificate_delays: [Duration; 3],
+    /// The last such time under another leader.
+    previous_certificate_delay: Duration,
 }
 
 impl Resignation {
@@ -32,6 +39,30 @@ impl Resignation {
 
     pub fn record_other_leader(&mut self, delay: Duration) {
         (self.previous_leader_delay, self.build_delay) = (delay, Duration::ZERO);
+    }
+
+    /// `delay` is the time since this node proposed or received the certified block.
+    pub fn record_certificate(&mut self, delay: Duration, is_own: bool) {
+        if is_own {
+            self.certificate_delays.rotate_right(1);
+            self.certificate_delays[0] = delay;
+        } else {
+            (self.previous_certificate_delay, self.certificate_delays) =
+                (delay, Default::default());
+        }
+    }
+
+    /// After a stall of the voters, the delays fall from one certificate to the next.
+    fn has_growing_queue(&self, condition: &NetworkCondition) -> bool {
+        let max_delay = condition.get_voting_round_trip().max(self.previous_certificate_delay)
+            + condition.tuning.stage_margin
+            + condition.get_load_allowance()
+            + compute_transfer_time(condition.block_bytes);
+        let [newest, middle, oldest] = self.certificate_delays;
+        condition.tuning.max_leader_delay < Duration::MAX
+            && newest > middle.max(max_delay)
+            && middle > oldest.max(max_delay * 3 / 4)
+            && oldest > max_delay / 2
     }
 
     /// A pong reports it, so the peers show a general shortage before it persists at the leader.
@@ -49,7 +80,8 @@ impl Resignation {
         let allowance =
             2 * self.previous_leader_delay + compute_transfer_time(2 * condition.block_bytes);
         let slow_peers = self.samples.iter().filter(|(_, peer_delay)| *peer_delay > max_delay / 2);
-        self.get_persistent_delay().saturating_sub(allowance) > max_delay
+        (self.get_persistent_delay().saturating_sub(allowance) > max_delay
+            || self.has_growing_queue(condition))
             && 2 * slow_peers.count() < SAMPLE_COUNT
     }
 }

@@ -17,7 +17,7 @@ use crate::health::{PeerHealth, is_within};
 use crate::votes::PlanningView;
 
 /// A leader takes a short term if another location has a better score than its own. False reports
-/// can lower the liars' own scores, so a location counts with the best score in it.
+/// can lower the false reporters' own scores, so a location counts with the best score in it.
 fn compute_term_duration(view: &PlanningView) -> Duration {
     let tuning = &view.condition.tuning;
     let max_round_trip = view.condition.get_near_round_trip();
@@ -142,6 +142,7 @@ impl Succession {
         &mut self,
         view: &PlanningView,
         (leadership, monitor, health): (&Leadership, &LeaderMonitor, &PeerHealth),
+        replaced_leaders: &[ValidatorIndex],
     ) -> (ValidatorIndex, bool) {
         let PlanningView { schedule, condition, leader, now, .. } = *view;
         let (tuning, validators) = (&condition.tuning, schedule.get_validators());
@@ -165,7 +166,8 @@ impl Succession {
         // An absent candidate is known to be absent by the time of the notice.
         let should_probe =
             remaining_time <= tuning.handover_notice + condition.get_commit_timeout();
-        let successor = (should_probe || is_misplaced).then(|| self.select_successor(view, health));
+        let successor = (should_probe || is_misplaced)
+            .then(|| self.select_successor(view, health, replaced_leaders));
         let Some(successor) =
             successor.flatten().filter(|index| is_ending || (is_misplaced && is_preferred(*index)))
         else {
@@ -195,16 +197,21 @@ impl Succession {
         &mut self,
         view: &PlanningView,
         health: &PeerHealth,
+        replaced_leaders: &[ValidatorIndex],
     ) -> Option<ValidatorIndex> {
         let PlanningView { condition, now, .. } = *view;
         let probing_since = *self.probing_since.get_or_insert(now);
         let candidates = view.schedule.list_candidates(view.round.get_term().next(), 0);
         let max_age = condition.tuning.ping_interval + condition.get_stage_timeout();
         let get_last_message_time =
-            |index: ValidatorIndex| health[index].active_at.max(health[index].answered_at);
-        // The candidate finds itself slow from half of this delay, so its pongs cause no dispute.
-        let is_fast =
-            |index: ValidatorIndex| health[index].vote_delay / 2 <= condition.max_vote_delay;
+            |index: ValidatorIndex| health[index].active_at.max(health[index].last_pong_at);
+        // In each case the candidate finds itself unavailable, so its pongs cause no dispute. It does
+        // so from half of this vote delay.
+        let is_fast = |index: ValidatorIndex| {
+            health[index].vote_delay / 2 <= condition.max_vote_delay
+                && !is_within(health[index].declined_at, condition.get_commit_timeout(), now)
+                && (index == view.leader || !replaced_leaders.contains(&index))
+        };
         let find_round_trip = |index| (view.get_round_trip)(index).filter(|_| is_fast(index));
         let is_present = |&index: &ValidatorIndex| {
             let is_responsive =
@@ -213,8 +220,8 @@ impl Succession {
                 || is_within(self.queries.get_proof_time(index), max_age, now)
         };
         let rank = candidates.iter().position(is_present);
-        let unheard = &candidates[..rank.unwrap_or(candidates.len())];
-        self.queries.set_candidates(unheard, now);
+        let silent_candidates = &candidates[..rank.unwrap_or(candidates.len())];
+        self.queries.set_candidates(silent_candidates, now);
         let commit_timeout = condition.get_commit_timeout();
         // Another announcement while a proof is being renewed would restart the notice each time.
         let may_respond = |&index: &ValidatorIndex| {
@@ -224,6 +231,6 @@ impl Succession {
                     is_within(get_last_message_time(index).max(Some(probing_since)), timeout, now)
                 })
         };
-        (!unheard.iter().any(may_respond)).then(|| candidates[rank.unwrap_or(0)])
+        (!silent_candidates.iter().any(may_respond)).then(|| candidates[rank.unwrap_or(0)])
     }
 }

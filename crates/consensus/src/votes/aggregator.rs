@@ -213,6 +213,25 @@ impl Aggregator {
     }
 }
 
+/// Returns the stake that the sum of `group` may lack if every group lacks the same fraction of its
+/// voting stake, and all of them together make a quorum.
+fn compute_spare_stake(
+    context: &EpochContext,
+    group: &VoteGroup,
+    (health, condition): (&PeerHealth, &NetworkCondition),
+    now: Duration,
+) -> u128 {
+    let (validators, lifetime) = (&context.validators, condition.get_stage_timeout());
+    let iter_voters = || {
+        context.iter_indices().filter(|index| is_within(health[*index].active_at, lifetime, now))
+    };
+    let quorum_stake = validators.get_required_stake(Threshold::TwoThirds);
+    let spare_fraction = 1.0 - quorum_stake as f64 / validators.sum_stake(iter_voters()) as f64;
+    let group_stake =
+        validators.sum_stake(iter_voters().filter(|index| group.members.contains(*index)));
+    (group_stake as f64 * spare_fraction.max(0.0)) as u128
+}
+
 impl Tally {
     /// A voter that reached every aggregator would make all partial aggregates overlap, so a sum
     /// has only the votes of its own group.
@@ -226,6 +245,9 @@ impl Tally {
     /// A quorum waits only for its most distant group, and needs only a part of that group's stake. So
     /// a large group's first sum leaves with three quarters, and the later ones complete it while the
     /// other groups wait for a more distant one. The less stake a sum adds, the longer it waits.
+    ///
+    /// While much stake is silent, a quorum needs nearly every vote. So a sum leaves at once when it
+    /// first lacks no more than its group's share of the spare stake, and small votes count for more.
     fn get_send_time(
         &mut self,
         context: &EpochContext,
@@ -253,7 +275,14 @@ impl Tally {
             + compute_transfer_time(condition.block_bytes / 8);
         let expected_stake = stake + missing_stake;
         if self.sent_stake > 0 {
-            let factor = expected_stake / (MAX_LINGER_FACTOR * (stake - self.sent_stake));
+            let (added_stake, spare_stake) = (
+                stake - self.sent_stake,
+                compute_spare_stake(context, group, (health, condition), now),
+            );
+            if (missing_stake..missing_stake + added_stake).contains(&spare_stake) {
+                return Some(now);
+            }
+            let factor = (expected_stake / MAX_LINGER_FACTOR).min(spare_stake) / added_stake;
             return Some(unsent_since + linger * factor.clamp(1, MAX_LINGER_FACTOR) as u32);
         }
         if group.has_separate_roles()

@@ -2,6 +2,8 @@
 //!
 //! The detector verifies nothing, and reports each validator once in an epoch. So a sender can cost
 //! it a few stored votes, and cost the recipient of the report two verifications.
+//!
+//! Conflicting prepare votes and proposals are ignored, since they can follow an honest recovery.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

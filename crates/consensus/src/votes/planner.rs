@@ -5,7 +5,8 @@
 //! each role has at most one of them, and none is a standby while another can be.
 //!
 //! A role on a slow host delays its whole group, and its own clients even more. So a validator that
-//! announces a vote delay far above the median gets none while another can take it.
+//! announces a vote delay far above the median gets none while another can take it. Among the
+//! others, the faster half of the stake comes first, since a role's load turns a small delay into a queue.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -15,7 +16,7 @@ use std::time::Duration;
 use handoff_types::{Round, Signers, Threshold, ValidatorIndex, VoteKind};
 
 use super::routing::{MAX_AGGREGATORS, MAX_GROUPS, REDUNDANCY, ROLE_SLOTS};
-use crate::condition::{NetworkCondition, compute_max_vote_delay};
+use crate::condition::{NetworkCondition, compute_max_vote_delay, find_median_vote_delay};
 use crate::context::EpochContext;
 use crate::health::{PeerHealth, is_within};
 use crate::{RoundTrips, Routing, Schedule, VoteGroup};
@@ -63,13 +64,15 @@ pub(crate) struct RoutePlanner {
     context: Arc<EpochContext>,
     /// A validator with more stake than this is large.
     max_small_stake: u128,
-    /// A validator with a longer vote delay is slow.
-    max_vote_delay: Duration,
+    /// The median by stake of the announced vote delays.
+    median_vote_delay: Duration,
     routing: Routing,
     assignments: BTreeMap<ValidatorIndex, Assignment>,
     /// For each validator, whether its group's last sum lacked it. It may have stopped together with
     /// the aggregator that is being replaced, and counts as active for a commit timeout after that.
     is_missing_vote: Vec<bool>,
+    /// Since when the first standby has had its role, and so has been receiving the streams.
+    pub standby_named_at: Duration,
 }
 
 impl RoutePlanner {
@@ -81,10 +84,18 @@ impl RoutePlanner {
             remaining_stake = remaining_stake.saturating_sub(*stake);
             remaining_stake == 0
         });
-        let (max_vote_delay, routing, assignments) = Default::default();
+        let (median_vote_delay, routing, assignments) = Default::default();
         let is_missing_vote = vec![false; validators.get_members().len()];
         let max_small_stake = last_stake.unwrap_or_default();
-        Self { max_small_stake, max_vote_delay, context, routing, assignments, is_missing_vote }
+        Self {
+            max_small_stake,
+            median_vote_delay,
+            context,
+            routing,
+            assignments,
+            is_missing_vote,
+            standby_named_at: Duration::ZERO,
+        }
     }
 
     /// Starts from these roles: none in a new term, and the present ones after a takeover or a switch.
@@ -110,7 +121,7 @@ impl RoutePlanner {
     ) {
         if self.assignments.contains_key(&aggregator)
             && let Some(group) = self.routing.find_group(aggregator)
-            && !is_majority(&self.context, group, &is_active, |index| !signers.contains(index))
+            && !lacks_most_votes(&self.context, group, &is_active, signers)
         {
             let gateways = group.get_gateways().iter().filter(|index| signers.contains(**index));
             for index in gateways.chain([&aggregator]) {
@@ -127,7 +138,7 @@ impl RoutePlanner {
 
     /// Returns the roles for the next proposal. It keeps those that work.
     pub fn plan_routing(&mut self, view: &PlanningView, health: &mut PeerHealth) -> Routing {
-        self.max_vote_delay = compute_max_vote_delay(&self.context.validators, health);
+        self.median_vote_delay = find_median_vote_delay(&self.context.validators, health);
         self.remove_failed_aggregators(view, health);
         let groups = self.split_localities(view.localities).into_iter().map(|members| VoteGroup {
             aggregators: self.select_aggregators(view, health, &members),
@@ -151,7 +162,11 @@ impl RoutePlanner {
             let awaited_since = assignment.awaited_since.or(has_turn.then_some(view.now));
             self.assignments.insert(index, Assignment { slot, awaited_since, ..assignment });
         }
-        self.routing.standbys = self.select_standbys(view, health);
+        let standbys = self.select_standbys(view, health);
+        if standbys.first() != self.routing.standbys.first() {
+            self.standby_named_at = view.now;
+        }
+        self.routing.standbys = standbys;
         self.routing.clone()
     }
 
@@ -210,7 +225,11 @@ impl RoutePlanner {
     }
 
     fn is_slow(&self, health: &PeerHealth, index: ValidatorIndex) -> bool {
-        health[index].vote_delay > self.max_vote_delay
+        health[index].vote_delay > compute_max_vote_delay(self.median_vote_delay)
+    }
+
+    fn is_in_slower_half(&self, health: &PeerHealth, index: ValidatorIndex) -> bool {
+        health[index].vote_delay > self.median_vote_delay
     }
 
     /// Returns `holder`, or the best candidate if there is no holder or a much faster one exists.
@@ -222,7 +241,10 @@ impl RoutePlanner {
     ) -> Option<ValidatorIndex> {
         match holder {
             None => find_best(),
-            Some(index) if health[index].vote_delay > 2 * self.max_vote_delay => {
+            Some(index)
+                if health[index].vote_delay / 2
+                    > compute_max_vote_delay(self.median_vote_delay) =>
+            {
                 find_best().filter(|best| !self.is_slow(health, *best)).or(holder)
             }
             Some(_) => holder,
@@ -267,6 +289,7 @@ impl RoutePlanner {
                         self.is_slow(health, index),
                         is_missing,
                         is_busy,
+                        self.is_in_slower_half(health, index),
                         rank,
                     );
                     (!view.is_active(health, index), health[index].failed_at, preference)
@@ -277,7 +300,8 @@ impl RoutePlanner {
     }
 
     /// The first standby is near the leader, so it notices silence at once. The second is in the
-    /// nearest other locality, so it survives the loss of the leader's region.
+    /// nearest other locality, so it survives the loss of the leader's region. A standby that leaves
+    /// the set could not continue past the switch, so it is replaced.
     fn select_standbys(&self, view: &PlanningView, health: &PeerHealth) -> Vec<ValidatorIndex> {
         let is_usable = |index: &ValidatorIndex| {
             view.is_eligible(health, *index)
@@ -293,18 +317,20 @@ impl RoutePlanner {
             let is_misplaced =
                 |index| view.localities.len() > 1 && is_near(index) != should_be_near;
             let mut current = self.routing.standbys.iter().copied().filter(is_free);
-            let holder = current.find(|index| !is_misplaced(*index));
+            let holder = current.find(|index| !is_misplaced(*index) && !health[*index].is_leaving);
             let best = self.keep_or_replace(health, holder, || {
                 self.context.iter_indices().filter(is_free).min_by_key(|&index| {
                     let round_trip = (view.get_round_trip)(index).unwrap_or_default();
-                    let distance = round_trip.div_duration_f64(self.context.tuning.takeover_margin);
+                    let distance = round_trip.div_duration_f64(self.context.tuning.max_wake_delay);
                     let is_busy = self.assignments.contains_key(&index);
                     let rank = view.schedule.rank_validator(view.round.get_term(), index);
                     let preference = (
+                        health[index].is_leaving,
                         health[index].failed_at,
                         self.is_large(index),
                         self.is_slow(health, index),
                         is_busy,
+                        self.is_in_slower_half(health, index),
                         rank,
                     );
                     (is_misplaced(index), distance.round() as u64, preference)
@@ -314,6 +340,22 @@ impl RoutePlanner {
         }
         standbys
     }
+}
+
+/// Whether `signers` lack most active members of `group`, both by stake and by number.
+///
+/// Validators that stop count as active for a second, and a few of them can hold most of a group's
+/// stake. If they run after all, they bypass the aggregator, which then fails for that reason.
+fn lacks_most_votes(
+    context: &EpochContext,
+    group: &VoteGroup,
+    is_active: impl Fn(ValidatorIndex) -> bool,
+    signers: &Signers,
+) -> bool {
+    let members =
+        context.iter_indices().filter(|index| group.members.contains(*index) && is_active(*index));
+    let balance: isize = members.map(|index| if signers.contains(index) { -1 } else { 1 }).sum();
+    balance > 0 && is_majority(context, group, is_active, |index| !signers.contains(index))
 }
 
 /// Whether the active members of `group` that satisfy `predicate` outweigh the other active ones.

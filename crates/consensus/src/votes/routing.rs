@@ -1,4 +1,9 @@
 //! The roles that a leader assigns with each proposal.
+//!
+//! A locality spans about 15 ms, and a large one is split into groups. A group of 14 or more has
+//! three gateways, two collectors for even rounds and two for odd rounds. In a smaller group, one
+//! pair has all roles. The loss of two gateways or one collector costs a few milliseconds, and that
+//! of a pair of collectors a block interval.
 
 use std::ops::Range;
 
@@ -57,7 +62,7 @@ pub struct Routing {
     /// The validators that continue the term, in this order, if the leader falls silent.
     pub standbys: Vec<ValidatorIndex>,
     /// In a term's last block, the restarted validators for whose sake the term ends. In any other
-    /// block, the candidates that the leader does not hear.
+    /// block, the candidates from which the leader receives nothing.
     pub absent_validators: Signers,
     /// Whether the leader needs the groups' sums only to judge their aggregators. It then gets its
     /// certificates from its own group's collectors.

@@ -245,8 +245,10 @@ fn a_slow_validator_is_an_aggregator_only_while_no_faster_one_is_free() {
         aggregators.sort_unstable();
         aggregators
     };
-    assert_eq!(list_aggregators(&[(0, 4)]), [1, 2]);
-    assert_eq!(list_aggregators(&[(0, 0), (1, 6)]), [1, 2], "a holder may be twice as slow");
-    assert_eq!(list_aggregators(&[(1, 7)]), [0, 2]);
+    // The median is 1 ms, so a validator is slow above 5 ms.
+    let delays_ms = Vec::from_iter((0..8).map(|index| (index, if index == 0 { 6 } else { 1 })));
+    assert_eq!(list_aggregators(&delays_ms), [1, 2]);
+    assert_eq!(list_aggregators(&[(0, 1), (1, 10)]), [1, 2], "a holder may be twice as slow");
+    assert_eq!(list_aggregators(&[(1, 11)]), [0, 2]);
     assert_eq!(list_aggregators(&[(2, 50)]), [0, 2], "the only candidate is slow too");
 }

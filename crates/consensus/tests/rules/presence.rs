@@ -117,7 +117,7 @@ fn a_flood_of_requests_gets_few_signatures_and_displaces_no_other_voter() {
     }
 }
 
-/// Proposes the next block of a leader that is connected to `peers`, and has just heard them.
+/// Proposes the next block of a leader that is connected to `peers`, and has just received their messages.
 fn propose_block_with_peers(committee: &mut Committee, peers: &[ValidatorIndex]) -> Proposal {
     committee.now.monotonic += BLOCK_INTERVAL;
     for sender in peers {
@@ -158,6 +158,27 @@ fn a_leader_skips_a_disconnected_candidate_only_after_a_commit_timeout() {
     let listed_at = committee.now.monotonic;
     assert_ne!(propose_until_handover(&mut committee).header.next_leader, 1);
     assert!(committee.now.monotonic >= listed_at + COMMIT_TIMEOUT);
+}
+
+#[test]
+fn a_leader_skips_a_responding_candidate_only_if_its_pongs_decline() {
+    for (time_ms, is_skipped) in [(0, true), (1, false)] {
+        let (mut committee, _) = start_query(EXPIRED_TERM_AGE);
+        let mut pong = build_pong();
+        if let ConsensusMessage::Pong { available_ms, .. } = &mut pong {
+            *available_ms = Some(time_ms);
+        }
+        let headers = std::iter::repeat_with(|| {
+            committee.now.monotonic += BLOCK_INTERVAL;
+            for sender in [0, 1, 2, 3, 4] {
+                let message = if sender == 1 { pong.clone() } else { build_pong() };
+                committee.deliver_message(sender, message).expect("the message is valid");
+            }
+            committee.node.propose(Default::default(), &[], &get_round_trip, committee.now).header
+        });
+        let handover = headers.take(30).find(|header| header.round == Term(2).get_last_round());
+        assert_eq!(handover.expect("the term is over").next_leader != 1, is_skipped);
+    }
 }
 
 #[test]

@@ -28,7 +28,7 @@ impl ScriptedSigner {
     }
 
     /// Handles the newest request, and returns it.
-    fn answer_request(&self, outcome: VoteOutcome) -> VoteRequest {
+    fn respond_to_request(&self, outcome: VoteOutcome) -> VoteRequest {
         let request = self.requests.lock().expect("no test panics with the lock").pop();
         let (request, vote) = request.expect("the node has sent a request");
         vote.get_or_init(|| outcome);
@@ -98,7 +98,7 @@ fn a_vote_waits_for_the_signer_and_the_journal_and_covers_a_failed_one() {
     let (signer, second) =
         (ScriptedSigner::attach(&mut committee), build_block(Some(&first), build_round(1, 1)));
     assert!(!committee.request_vote(&first, None));
-    signer.answer_request(VoteOutcome::NotSigned);
+    signer.respond_to_request(VoteOutcome::NotSigned);
     assert_eq!(count_votes(&committee.run_node()), 0);
 
     committee.deliver_block(&second, None).unwrap();
@@ -107,7 +107,7 @@ fn a_vote_waits_for_the_signer_and_the_journal_and_covers_a_failed_one() {
     let message =
         second.header.compute_vote_target().encode_message(VoteKind::Prepare, &build_domains());
     let request = signer
-        .answer_request(VoteOutcome::Signed(signer.keys.expose_consensus_key().sign(&message)));
+        .respond_to_request(VoteOutcome::Signed(signer.keys.expose_consensus_key().sign(&message)));
     assert!(
         matches!(request, VoteRequest::Prepare(prepare) if prepare.path == [first.header, second.header])
     );
@@ -128,9 +128,9 @@ fn a_timeout_that_is_below_the_signers_lock_is_repeated_with_that_lock() {
         committee.run_node();
     };
     contest_term(&mut committee);
-    signer.answer_request(VoteOutcome::Locked(lock.clone().into()));
+    signer.respond_to_request(VoteOutcome::Locked(lock.clone().into()));
     committee.run_node();
     contest_term(&mut committee);
-    let request = signer.answer_request(VoteOutcome::NotSigned);
+    let request = signer.respond_to_request(VoteOutcome::NotSigned);
     assert!(matches!(request, VoteRequest::Timeout { highest, .. } if highest == lock));
 }

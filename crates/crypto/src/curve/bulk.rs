@@ -1,5 +1,5 @@
 //! Operations on many points at once. Those on the first curve use the vector backend if it is
-//! available. Only [`G1::multiply_pairs`] accepts secrets.
+//! available. Of these, only [`G1::multiply_pairs`] accepts secrets.
 
 use blst::*;
 

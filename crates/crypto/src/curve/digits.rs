@@ -12,9 +12,13 @@ pub const TABLE_SIZE: usize = 1 << (WINDOW_BITS - 1);
 
 /// Splits `scalar` into digits in `-15..=16`, least significant first, in constant time.
 pub fn recode_scalar(scalar: &Scalar) -> Zeroizing<[i64; WINDOW_COUNT]> {
-    let bytes = Zeroizing::new(scalar.encode());
+    recode_bytes(&*Zeroizing::new(scalar.encode()))
+}
+
+/// Like [`recode_scalar`], for a little-endian integer.
+pub fn recode_bytes<const COUNT: usize>(bytes: &[u8]) -> Zeroizing<[i64; COUNT]> {
     let get_byte = |index: usize| i64::from(bytes.get(index).copied().unwrap_or(0));
-    let (mut digits, mut carry) = (Zeroizing::new([0; WINDOW_COUNT]), 0);
+    let (mut digits, mut carry) = (Zeroizing::new([0; COUNT]), 0);
     for (window, digit) in digits.iter_mut().enumerate() {
         let (index, shift) = (window * WINDOW_BITS / 8, window * WINDOW_BITS % 8);
         let bits =

@@ -33,6 +33,14 @@ impl Backend {
         match self {}
     }
 
+    pub fn multiply_secret(self, _: &G1, _: &Scalar) -> G1 {
+        match self {}
+    }
+
+    pub fn check_subgroup(self, _: &G1) -> bool {
+        match self {}
+    }
+
     pub fn multiply_pairings(self, _: &[G1Affine], _: &[G2Affine]) -> blst_fp12 {
         match self {}
     }

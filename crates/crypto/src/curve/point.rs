@@ -8,6 +8,7 @@ use blst::*;
 use zeroize::Zeroizing;
 
 use super::Scalar;
+use super::ifma::Backend;
 use crate::work::{CurveOperation, record_operations};
 
 /// The flag in the first byte of a compressed point.
@@ -270,6 +271,20 @@ define_group! {
 }
 
 impl G1 {
+    /// Like `self * scalar`, on the vector backend if it is available. The time does not depend on
+    /// `scalar`, which `trace_tests.rs` checks for the compiled code.
+    pub fn multiply_secret(self, scalar: &Scalar) -> Self {
+        let Some(backend) = Backend::detect() else { return self * *scalar };
+        record_operations(CurveOperation::Multiplication, 1);
+        backend.multiply_secret(&self, scalar)
+    }
+
+    /// Like [`G1::is_in_subgroup`], on the vector backend if it is available.
+    pub fn check_subgroup(&self) -> bool {
+        Backend::detect()
+            .map_or_else(|| self.is_in_subgroup(), |backend| backend.check_subgroup(self))
+    }
+
     /// Hashes `prefix ‖ message` into the subgroup (RFC 9380) under the separation tag `domain`.
     pub fn hash(domain: &[u8], prefix: &[u8], message: &[u8]) -> Self {
         crate::memo::memoize("hash", (domain, prefix, message), || {

@@ -133,7 +133,7 @@ fn pair_multiplication_matches_single_multiplication() {
 }
 
 #[test]
-fn only_the_pair_multiplication_of_a_dealing_takes_secrets_to_the_vector_backend() {
+fn only_the_two_constant_time_multiplications_take_secrets_to_the_vector_backend() {
     let randomness = &mut Randomness::from_seed(7);
     let signing_key = SigningKey::from_seed(&[1; 32]);
     let decryption_keys = [1, 2, 3, 4].map(|byte| DecryptionKey::from_seed(&[byte; 32]));
@@ -150,9 +150,41 @@ fn only_the_pair_multiplication_of_a_dealing_takes_secrets_to_the_vector_backend
     verified.decrypt_shares(0, &decryption_keys[0]).unwrap().sign(b"message", randomness);
     DecryptionKey::from_seed(&[5; 32]).prove_knowledge(b"context", randomness);
     let consensus_key = ConsensusSecretKey::from_seed(&[6; 32]);
-    consensus_key.sign(b"message");
     consensus_key.prove_possession(b"context");
     assert_eq!(DETECTION_COUNT.get(), 0);
+    consensus_key.sign(b"message");
+    assert_eq!(DETECTION_COUNT.get(), 1);
+}
+
+#[test]
+fn secret_multiplication_matches_that_of_blst() {
+    let randomness = &mut Randomness::from_seed(11);
+    for index in 0..1000 {
+        let point = G1::get_generator() * sample_edge_scalar(randomness);
+        let scalar = sample_edge_scalar(randomness);
+        assert_eq!(
+            point.multiply_secret(&scalar).compress(),
+            (point * scalar).compress(),
+            "{index}"
+        );
+    }
+}
+
+#[test]
+fn the_subgroup_check_refuses_torsion_of_each_order() {
+    // The cofactor is 3 times the squares of the others, so their product is its exponent.
+    const PRIMES: [u64; 5] = [3, 11, 10_177, 859_267, 52_437_899];
+    let randomness = &mut Randomness::from_seed(12);
+    assert!(G1::default().check_subgroup());
+    for prime in PRIMES.into_iter().chain([1]).cycle().take(300) {
+        let factor = if prime == 1 { 1 } else { PRIMES.iter().product::<u64>() / prime };
+        let torsion = sample_g1_torsion(randomness).multiply_integer(&factor.to_be_bytes());
+        let element = G1::get_generator() * sample_edge_scalar(randomness);
+        for point in [torsion, element + torsion, (element + torsion).to_affine().into()] {
+            assert_eq!(point.check_subgroup(), torsion.is_identity(), "order {prime}");
+        }
+        assert!(element.check_subgroup());
+    }
 }
 
 #[test]

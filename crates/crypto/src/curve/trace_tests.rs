@@ -154,3 +154,11 @@ fn vector_pair_multiplication_is_constant_time() {
         black_box(products);
     });
 }
+
+#[test]
+#[ignore = "requires AVX-512 IFMA"]
+fn vector_secret_multiplication_is_constant_time() {
+    let backend = Backend::detect().expect("this test requires AVX-512 IFMA");
+    let point = G1::get_generator() * Scalar::from_index(5);
+    assert_constant_time(|secrets| _ = black_box(backend.multiply_secret(&point, &secrets[0])));
+}

@@ -85,6 +85,8 @@ pub struct Cluster {
     pub has_unstable_links: bool,
     /// Every packet that a participant has sent, before the filter.
     pub history: Vec<Packet>,
+    /// The number of steps that the participants have emitted.
+    pub step_count: usize,
     /// While false, steps are verified and dropped.
     pub is_committing: bool,
     /// While true, an epoch's tail lasts until [`Self::end_tail`].
@@ -127,6 +129,7 @@ impl Cluster {
             missing_links: Vec::new(),
             has_unstable_links: false,
             history: Vec::new(),
+            step_count: 0,
             is_committing: true,
             is_tail_extended: false,
             profile,
@@ -169,15 +172,30 @@ impl Cluster {
         self.nodes[node].participant.as_ref().expect("the node is running").get_status()
     }
 
-    /// Commits the freeze. Returns the session and its aggregators, as node numbers.
-    pub fn freeze(&mut self, next_stakes: &[u64]) -> (KeySession, Vec<usize>) {
-        let session = KeySession::new(
+    fn build_session(&self, next_stakes: &[u64]) -> KeySession {
+        KeySession::new(
             self.view.session.chain_id,
             self.view.get_epoch().next(),
             hash_parts(&[&self.seed.to_le_bytes()]),
             self.view.get_validators().clone(),
             create_set(next_stakes),
-        );
+        )
+    }
+
+    /// Makes `nodes` start the session that [`Self::freeze`] commits for `next_stakes`.
+    pub fn predict_freeze(&mut self, nodes: std::ops::Range<usize>, next_stakes: &[u64]) {
+        let phase = Phase::Frozen { session: self.build_session(next_stakes) };
+        let view = EpochState { phase, ..(*self.view).clone() };
+        for node in nodes {
+            self.call_node(node, |participant, now, outbox| {
+                participant.start_predicted_session(&view, now, outbox)
+            });
+        }
+    }
+
+    /// Commits the freeze. Returns the session and its aggregators, as node numbers.
+    pub fn freeze(&mut self, next_stakes: &[u64]) -> (KeySession, Vec<usize>) {
+        let session = self.build_session(next_stakes);
         let order = order_gate_collectors(&self.view, session.session_id).into_iter();
         let order = order.map(|index| session.dealers[index].account.0[0].into()).collect();
         let phase = Phase::Frozen { session: session.clone() };
@@ -267,6 +285,7 @@ impl Cluster {
     }
 
     fn handle_event(&mut self, node: usize, event: Event) {
+        self.step_count += usize::from(matches!(event, Event::Step(_)));
         match event {
             Event::Step(step) if match_command(&self.view, &step).is_ok() => {
                 verify_command(&self.view, &step).expect("an emitted step is valid");
@@ -322,7 +341,8 @@ impl Cluster {
                 self.schedule(self.nodes[node].busy_until - self.now, node, input);
                 return true;
             }
-            let identities: Vec<_> = (0..self.nodes.len()).map(|n| self.get_identity(n)).collect();
+            let identities: Vec<_> =
+                (0..self.nodes.len()).map(|node| self.get_identity(node)).collect();
             self.call_node(node, |participant, now, outbox| match input {
                 Input::Message { sender, bytes } => {
                     participant.handle_message(

@@ -94,7 +94,7 @@ fn verify_batch<V: Vector>(items: &[Item], seed: &[u8; 32]) -> bool {
             let new_keys = encodings[hinted_count..keys.len()].chunks(V::LANE_COUNT);
             for (keys, points) in new_keys.zip(&points[hinted_count / V::LANE_COUNT..]) {
                 for (key, root) in keys.iter().zip(points.compute_x().encode()) {
-                    root_cache::insert_root(key, root);
+                    root_cache::insert_root(key, root, rng.next_u32());
                 }
             }
             multiscalar::is_sum_small_order(&points, &long_scalars, &coefficients)

@@ -6,32 +6,42 @@
 
 use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
 
-/// The cache takes 2.1 MiB once all slots have been written.
-const SLOT_COUNT: usize = 1 << 16;
+/// The cache takes 4.3 MiB once all slots have been written.
+const SET_COUNT: usize = 1 << 15;
+const SET_LENGTH: usize = 4;
 
 #[repr(align(32))]
 struct Root([AtomicU64; 4]);
 
-/// The tag of an unused slot is 0.
-static TAGS: [AtomicU16; SLOT_COUNT] = [const { AtomicU16::new(0) }; _];
-static ROOTS: [Root; SLOT_COUNT] = [const { Root([const { AtomicU64::new(0) }; 4]) }; _];
+type Sets<T> = [[T; SET_LENGTH]; SET_COUNT];
 
-/// Returns the slot index and the tag of `key`.
+/// The tag of an unused slot is 0.
+static TAGS: Sets<AtomicU16> = [const { [const { AtomicU16::new(0) }; _] }; _];
+static ROOTS: Sets<Root> = [const { [const { Root([const { AtomicU64::new(0) }; 4]) }; _] }; _];
+
+/// Returns the set index and the tag of `key`.
 fn locate_key(key: &[u8; 32]) -> (usize, u16) {
     let [index, tag, ..]: [u16; 16] = bytemuck::must_cast(*key);
-    (usize::from(index) % SLOT_COUNT, tag | 1)
+    (usize::from(index) % SET_COUNT, tag | 1)
+}
+
+fn find_slot(set_index: usize, tag: u16) -> Option<usize> {
+    TAGS[set_index].iter().position(|other| other.load(Ordering::Relaxed) == tag)
 }
 
 pub fn find_root(key: &[u8; 32]) -> Option<[u8; 32]> {
-    let (index, tag) = locate_key(key);
-    let load_words = || ROOTS[index].0.each_ref().map(|word| word.load(Ordering::Relaxed));
-    (TAGS[index].load(Ordering::Relaxed) == tag).then(|| bytemuck::must_cast(load_words()))
+    let (set_index, tag) = locate_key(key);
+    let Root(words) = &ROOTS[set_index][find_slot(set_index, tag)?];
+    Some(bytemuck::must_cast(words.each_ref().map(|word| word.load(Ordering::Relaxed))))
 }
 
-pub fn insert_root(key: &[u8; 32], root: [u8; 32]) {
-    let ((index, tag), words): (_, [u64; 4]) = (locate_key(key), bytemuck::must_cast(root));
-    for (slot, word) in ROOTS[index].0.iter().zip(words) {
+/// In a full set, `random_number` selects the slot.
+pub fn insert_root(key: &[u8; 32], root: [u8; 32], random_number: u32) {
+    let ((set_index, tag), words): (_, [u64; 4]) = (locate_key(key), bytemuck::must_cast(root));
+    let slot_index = (find_slot(set_index, tag).or_else(|| find_slot(set_index, 0)))
+        .unwrap_or(random_number as usize % SET_LENGTH);
+    for (slot, word) in ROOTS[set_index][slot_index].0.iter().zip(words) {
         slot.store(word, Ordering::Relaxed);
     }
-    TAGS[index].store(tag, Ordering::Relaxed);
+    TAGS[set_index][slot_index].store(tag, Ordering::Relaxed);
 }

@@ -216,7 +216,7 @@ define_vector_test! {
         let (items, key) = (Vec::from_iter(items), &pairs[3].0);
         assert!(verify_batch::<V>(&items, &[1; 32]));
         let expected = root_cache::find_root(key).unwrap();
-        root_cache::insert_root(key, [7; 32]);
+        root_cache::insert_root(key, [7; 32], 0);
         assert!(verify_batch::<V>(&items, &[2; 32]));
         assert_eq!(root_cache::find_root(key), Some(expected));
     }

@@ -1,4 +1,4 @@
-//! What the payload actor publishes between commits, when a current replica reports no status.
+//! What the payload actor and the replica publish between commits, when a current replica reports no status.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -7,6 +7,7 @@ use std::time::Duration;
 pub struct StreamGauges {
     pending_count: AtomicUsize,
     forwarding_ms: AtomicU64,
+    lag_ms: AtomicU64,
     receives_proposals: AtomicBool,
     needs_measurement: AtomicBool,
 }
@@ -21,6 +22,15 @@ impl StreamGauges {
     /// if that is longer. A node that receives only commits has no comparable figure.
     pub fn get_forwarding_ms(&self) -> Option<u64> {
         self.receives_proposals.load(Relaxed).then(|| self.forwarding_ms.load(Relaxed))
+    }
+
+    /// Returns how long this node has known of a commit that it has not executed.
+    pub fn get_lag(&self) -> Duration {
+        Duration::from_millis(self.lag_ms.load(Relaxed))
+    }
+
+    pub(crate) fn set_lag(&self, lag: Duration) {
+        self.lag_ms.store(lag.as_millis() as u64, Relaxed);
     }
 
     /// Makes an idle node send a barrier, which renews [`StreamGauges::get_forwarding_ms`].

@@ -17,7 +17,7 @@ use std::time::Duration;
 use handoff_chain::{ChainReader, Cost, Refusal, Spending};
 use handoff_consensus::MAX_CLOCK_DRIFT_MS;
 use handoff_dissemination::compress_payload;
-use handoff_mempool::{CommittedState, Conditions, FlowTuning, Mempool};
+use handoff_mempool::{CommittedState, Conditions, FlowTuning, Mempool, OwnBarrier};
 use handoff_types::{
     Payload, Position, Randomness, SharedPayload, Time, Transaction, TransactionId, planted_bug,
 };
@@ -43,7 +43,11 @@ pub(crate) struct PayloadActor {
     /// What the replica was last told by [`PayloadEvent::Available`] and [`PayloadEvent::Overdue`].
     is_reported_available: bool,
     reported_overdue_term: Option<Duration>,
+    /// What it was last told by [`PayloadEvent::Barrier`].
+    reported_barrier: Option<OwnBarrier>,
     next_job_at: Duration,
+    /// When the replica will request the next payload, if it keeps its pace.
+    next_payload_at: Duration,
     last_request_at: Option<Duration>,
     job_count: usize,
     receipts: receipts::Receipts,
@@ -74,8 +78,12 @@ impl CommittedState for ChainState<'_> {
         self.0.get_spending(transaction)
     }
 
-    fn prefetch_positions(&self, ids: &[TransactionId]) {
-        self.0.prefetch_positions(ids);
+    fn are_ids_new(&self, ids: &[TransactionId]) -> bool {
+        self.0.are_ids_new(ids)
+    }
+
+    fn are_accepted(&self, transactions: &[&Transaction]) -> bool {
+        self.0.are_accepted(transactions)
     }
 
     fn prefetch_spendings(&self, transactions: &[&Transaction]) {
@@ -105,7 +113,9 @@ impl PayloadActor {
             gauges: Arc::default(),
             is_reported_available: false,
             reported_overdue_term: None,
+            reported_barrier: None,
             next_job_at: Duration::ZERO,
+            next_payload_at: Duration::ZERO,
             last_request_at: None,
             job_count: 0,
             receipts: Default::default(),
@@ -131,6 +141,8 @@ impl PayloadActor {
         let conditions = Conditions {
             state: &ChainState(&self.chain),
             is_current: self.view.admits_transactions,
+            is_behind: self.view.is_loaded
+                && self.gauges.get_lag() >= self.mempool.tuning.max_queue_delay,
             time_ms,
             min_lifetime_ms: parameters.block_interval_ms + self.mempool.tuning.proposal_margin_ms,
             max_expiry_ms: time_ms + MAX_CLOCK_DRIFT_MS + parameters.max_expiry_ms,
@@ -175,11 +187,18 @@ impl PayloadActor {
                 self.record_outcomes(&outcomes, host);
             }
             ReplicaEvent::NonceSampled(nonce) => self.mempool.add_nonce(nonce, now.monotonic),
+            ReplicaEvent::BarrierConfirmed(barrier) => {
+                let last_read_id = self.use_mempool(now, |mempool, conditions| {
+                    mempool.confirm_barrier(barrier, conditions)
+                });
+                self.finish_reads(last_read_id, host);
+            }
             ReplicaEvent::CommandVerified(command) => {
                 let command = self.command.insert(PendingCommand::new(command, now.monotonic));
                 command.send_to(&self.view.targets.proposers, host);
             }
             ReplicaEvent::PayloadRequested { max_bytes } => {
+                self.next_payload_at = now.monotonic + self.view.bound.block_interval;
                 let built = self.build_payload(max_bytes, now);
                 host.post(ReplicaInput::Payload(PayloadEvent::Built(built)));
             }
@@ -200,14 +219,18 @@ impl PayloadActor {
             self.use_mempool(now, |mempool, conditions| mempool.record_snapshot(head, conditions));
         }
         self.use_mempool(now, Mempool::follow_state);
+        self.finish_reads(last_read_id, host);
+        self.command.take_if(|command| !command.is_needed(&state));
+        self.penalties.remove_expired(&state, now.monotonic);
+        self.mempool.unverified_queue.retain_allowances(|peer| host.is_connected(peer));
+    }
+
+    fn finish_reads(&mut self, last_read_id: Option<u64>, host: &mut dyn Host) {
         self.notify_resolutions(host);
         if let Some(last_read_id) = last_read_id {
             let snapshot = self.chain.take_snapshot();
             host.notify(Notification::ReadReady { last_read_id, snapshot });
         }
-        self.command.take_if(|command| !command.is_needed(&state));
-        self.penalties.remove_expired(&state, now.monotonic);
-        self.mempool.unverified_queue.retain_allowances(|peer| host.is_connected(peer));
     }
 
     fn build_payload(&mut self, max_bytes: usize, now: Time) -> BuiltPayload {
@@ -282,6 +305,10 @@ impl Actor for PayloadActor {
     fn poll(&mut self, host: &mut dyn Host) -> Result<Option<Duration>, EngineError> {
         let barrier_deadline =
             self.mempool.sample_barrier(host.get_time().monotonic, &mut self.randomness);
+        let barrier = self.mempool.barriers.get_newest().filter(|_| self.view.queries_locks);
+        if std::mem::replace(&mut self.reported_barrier, barrier) != barrier {
+            host.post(ReplicaInput::Payload(PayloadEvent::Barrier(barrier)));
+        }
         self.resend_unconfirmed(host);
         let deadlines = [
             barrier_deadline,

@@ -78,12 +78,24 @@ impl PayloadActor {
         now.monotonic + Duration::from_millis(period_ms - elapsed_ms)
     }
 
-    /// Has the received items verified, and returns when to continue. A node collects a batch
-    /// first, unless it leads and its verifier is idle.
+    /// Returns when the next job is due. A node collects a batch first, since a job of a few signatures
+    /// costs several times as much for each. A leader stops collecting shortly before its next payload.
+    fn get_job_time(&self) -> Duration {
+        match (self.view.is_leading && self.job_count == 0, self.view.is_loaded) {
+            (false, _) => self.next_job_at,
+            (true, true) => Duration::ZERO,
+            (true, false) => {
+                let margin = self.mempool.tuning.gateway_interval;
+                self.next_job_at.min(self.next_payload_at.saturating_sub(margin))
+            }
+        }
+    }
+
+    /// Has the received items verified, and returns when to continue.
     pub(super) fn request_verification(&mut self, host: &mut dyn Host) -> Option<Duration> {
-        let now = self.get_time(host);
-        if now.monotonic < self.next_job_at && !(self.view.is_leading && self.job_count == 0) {
-            return (!self.mempool.unverified_queue.is_empty()).then_some(self.next_job_at);
+        let (now, due_at) = (self.get_time(host), self.get_job_time());
+        if now.monotonic < due_at {
+            return (!self.mempool.unverified_queue.is_empty()).then_some(due_at);
         }
         // This also bounds the allowances while nothing commits.
         if self.job_count == 0 && !self.mempool.unverified_queue.is_empty() {

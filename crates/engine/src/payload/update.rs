@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use handoff_chain::ChainReader;
 use handoff_consensus::VoteGroup;
-use handoff_mempool::InclusionBound;
+use handoff_mempool::{InclusionBound, OwnBarrier};
 use handoff_types::{
     Barrier, Block, PublicKey, ReconfigurationCommand, SharedPayload, ValidatorSet,
 };
@@ -30,6 +30,8 @@ pub enum ReplicaEvent {
     },
     /// This node's recovery waits for the commit of this nonce.
     NonceSampled(Barrier),
+    /// The executed blocks include every block that had committed before this barrier was sampled.
+    BarrierConfirmed(OwnBarrier),
     CommandVerified(ReconfigurationCommand),
     /// The response is [`PayloadEvent::Built`].
     PayloadRequested {
@@ -48,6 +50,8 @@ pub struct ConsensusView {
     pub admits_transactions: bool,
     pub is_aggregating: bool,
     pub is_leading: bool,
+    /// Whether the replica asks for [`PayloadEvent::Barrier`].
+    pub queries_locks: bool,
     /// Whether the load is too high for a stream to take several gateways.
     pub is_loaded: bool,
     /// The flag is false at a node that gets no proposals, which cannot tell which leader is at fault.
@@ -102,6 +106,8 @@ pub enum PayloadEvent {
     /// There is something to propose. It is not repeated until a payload has emptied the queue.
     Available,
     Built(BuiltPayload),
+    /// The newest uncommitted barrier, for which the replica queries the validators' locks.
+    Barrier(Option<OwnBarrier>),
     /// The start time of the term whose leader has omitted an item, or `None` if nothing is overdue.
     Overdue(Option<Duration>),
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use handoff_dissemination::{Assembler, Fetcher};
-use handoff_types::{Hash, Peer, PublicKey, Randomness, compute_transfer_time};
+use handoff_types::{Backoff, Hash, Peer, PublicKey, Randomness, compute_transfer_time};
 
 use super::epochs::LiveEpochs;
 use super::progress::sample_peer;
@@ -18,9 +18,8 @@ const LEADER_REQUEST_COUNT: usize = 8;
 const LEADER_REQUEST_BYTES: usize = 1 << 20;
 /// A node whose head is further behind the highest commit has one request for ancestors at a time.
 const MAX_LAG_ROUNDS: u64 = 16;
-/// The first wait for that request's response, beyond a round trip. It doubles up to 2 s.
-const MIN_ANCESTOR_TIMEOUT: Duration = Duration::from_millis(250);
-const MAX_ANCESTOR_TIMEOUT_DOUBLINGS: u32 = 3;
+/// The wait for that request's response, beyond a round trip.
+const ANCESTOR_TIMEOUT: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(2));
 /// A response may have megabytes and the link may be full, so a node with one subscription sends no further
 /// request within this time of a pending one. The synchronizer covers a lost request.
 const FULL_LINK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -38,8 +37,7 @@ struct AncestorFetch {
 impl AncestorFetch {
     /// An idle peer would respond at `expected_at`.
     fn record_request(&mut self, hash: Hash, expected_at: Duration) {
-        let factor = 1 << self.outstanding_count.min(MAX_ANCESTOR_TIMEOUT_DOUBLINGS);
-        let deadline = expected_at + MIN_ANCESTOR_TIMEOUT * factor;
+        let deadline = expected_at + ANCESTOR_TIMEOUT.get_delay(self.outstanding_count);
         *self =
             Self { hash, deadline, outstanding_count: self.outstanding_count.saturating_add(1) };
     }
@@ -81,7 +79,7 @@ impl BlockFetcher {
         Self { schedule, ancestor_fetch: AncestorFetch::default(), outstanding_request: None }
     }
 
-    pub fn record_answer(&mut self, sender: &Peer) {
+    pub fn record_response(&mut self, sender: &Peer) {
         self.outstanding_request.take_if(|(peer, _)| sender.get_identities().contains(peer));
     }
 

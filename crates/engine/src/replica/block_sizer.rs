@@ -10,7 +10,7 @@ use std::time::Duration;
 use handoff_consensus::TuningProfile;
 use handoff_mempool::FlowTuning;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
-use handoff_types::{Action, Payload, Transaction};
+use handoff_types::{Payload, Transaction, TransactionKind};
 
 const TUNING: FlowTuning = FlowTuning::DEFAULT;
 const TRANSFER_BYTES: usize = 165;
@@ -21,8 +21,8 @@ const BURST_WINDOW: Duration = Duration::from_millis(333);
 
 /// Returns the number of transfers that take as much of a block as the transactions of `payload`.
 pub(super) fn count_transfer_equivalents(payload: &Payload) -> usize {
-    let count_equivalents = |transaction: &Transaction| match transaction.body.action {
-        Action::Application { .. } => transaction.compute_weight().div_ceil(TRANSFER_BYTES),
+    let count_equivalents = |transaction: &Transaction| match transaction.get_kind() {
+        TransactionKind::Application => transaction.compute_weight().div_ceil(TRANSFER_BYTES),
         _ => 1,
     };
     payload.transactions.iter().map(count_equivalents).sum()

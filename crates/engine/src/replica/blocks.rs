@@ -240,8 +240,10 @@ impl Replica {
         tracing::trace!(epoch = %block.header.epoch, round = %block.header.round, "has the payload");
         self.payloads.events.push(ReplicaEvent::Proposed(Box::new(block.clone())));
         self.block_sizer.record_block(count_transfer_equivalents(&block.payload), now);
+        self.freeze.record_block(&block.header, self.chain.get_freeze_time_ms());
         if let Some(switch) = block.payload.get_switch() {
-            self.predicted_leader = predict_first_leader(self.get_state(), &block.header, switch);
+            self.payloads.predicted_leader =
+                predict_first_leader(self.get_state(), &block.header, switch);
         }
     }
 
@@ -287,7 +289,7 @@ impl Replica {
         if blocks.is_empty() {
             return self.respond_to_probe(sender, Barrier::default(), host);
         }
-        self.limits.record_answer(sender.source, get_encoded_size(&blocks));
+        self.limits.record_response(sender.source, get_encoded_size(&blocks));
         Message::Blocks(blocks).send(&[sender.identity], host);
     }
 }

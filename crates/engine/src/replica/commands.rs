@@ -2,7 +2,6 @@
 //! which a leader builds a placement.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +18,8 @@ use super::announcements::AnnouncementPool;
 const FIRST_PLACEMENT_AGE_MS: u64 = 2000;
 const MAX_PLACEMENT_INTERVAL_MS: u64 = 10 * 60 * 1000;
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
+/// A report that its landmark has not repeated for this long is left out of a placement.
+const REPORT_LIFETIME: Duration = Duration::from_secs(10);
 /// Once enough landmarks have reported, the leader waits this long for the others.
 const REPORT_GRACE_PERIOD: Duration = Duration::from_millis(400);
 /// In one locality, reports start once some validator has been unreachable for this long.
@@ -33,7 +34,9 @@ pub(super) struct CommandPool {
     placement_id: (Epoch, u64),
     /// The landmarks of that placement, once a report has arrived.
     landmarks: Option<Landmarks>,
-    reports: BTreeMap<ValidatorIndex, RoundTripReport>,
+    /// The newest report of each landmark, with the time of its arrival.
+    reports: BTreeMap<ValidatorIndex, (RoundTripReport, Duration)>,
+    /// The end of the grace period, which the last report that was needed began.
     placement_due_at: Option<Duration>,
     next_report_at: Duration,
     absent_since: Option<Duration>,
@@ -90,26 +93,40 @@ impl CommandPool {
         is_due
     }
 
-    /// Verifies the first report of each landmark for the next placement of `state`.
+    /// Verifies `report` for the next placement of `state`, and replaces its landmark's earlier one.
+    /// A landmark gets at most two signatures verified in each [`REPORT_INTERVAL`].
     pub fn add_report(
         &mut self,
         state: &EpochState,
         report: RoundTripReport,
         now: Duration,
     ) -> Result<(), PlacementError> {
-        if let Entry::Vacant(entry) = self.reports.entry(report.reporter) {
-            let landmarks =
-                self.landmarks.get_or_insert_with(|| Landmarks::for_next_placement(state));
-            if landmarks.get_weight(report.reporter) == 0 {
-                return Err(PlacementError::Landmark { reporter: report.reporter });
-            }
-            report.verify(state)?;
-            entry.insert(report);
-            if landmarks.check_reporters(self.reports.keys().copied()).is_ok() {
-                self.placement_due_at.get_or_insert(now + REPORT_GRACE_PERIOD);
-            }
+        let previous = self.reports.get(&report.reporter);
+        if previous.is_some_and(|(_, arrived_at)| now < *arrived_at + REPORT_INTERVAL / 2) {
+            return Ok(());
         }
+        let landmarks = self.landmarks.get_or_insert_with(|| Landmarks::for_next_placement(state));
+        if landmarks.get_weight(report.reporter) == 0 {
+            return Err(PlacementError::Landmark { reporter: report.reporter });
+        }
+        report.verify(state)?;
+        if !self.has_enough_reports(now) {
+            self.placement_due_at = Some(now + REPORT_GRACE_PERIOD);
+        }
+        self.reports.insert(report.reporter, (report, now));
         Ok(())
+    }
+
+    fn iter_recent_reports(&self, now: Duration) -> impl Iterator<Item = &RoundTripReport> {
+        let reports = self.reports.values();
+        reports.filter(move |(_, at)| now < *at + REPORT_LIFETIME).map(|(report, _)| report)
+    }
+
+    fn has_enough_reports(&self, now: Duration) -> bool {
+        let reporters = self.iter_recent_reports(now).map(|report| report.reporter);
+        self.landmarks
+            .as_ref()
+            .is_some_and(|landmarks| landmarks.check_reporters(reporters).is_ok())
     }
 
     /// Returns the command for a block whose uncommitted ancestors have none.
@@ -123,11 +140,12 @@ impl CommandPool {
             return Some(ReconfigurationCommand::Recover(Arc::new(generation.clone())));
         }
         let build_placement = || {
-            let placement = Placement::new(state, self.reports.values().cloned());
+            let placement = Placement::new(state, self.iter_recent_reports(now).cloned());
             ReconfigurationCommand::Placement(Arc::new(placement))
         };
         let is_placement_due = matches!(state.phase, Phase::Active)
-            && self.placement_due_at.is_some_and(|at| now >= at);
+            && self.placement_due_at.is_some_and(|at| now >= at)
+            && self.has_enough_reports(now);
         (self.pending.clone())
             .or_else(|| is_placement_due.then(build_placement))
             .or_else(|| self.announcements.get_batch().map(ReconfigurationCommand::Announcements))
@@ -144,7 +162,6 @@ mod tests {
 
     /// See `journal/bugs/outdated-round-trip-reports.md`.
     #[test]
-    #[should_panic(expected = "the placement has an outdated report")]
     fn a_placement_has_the_newest_report_of_each_landmark() {
         let chain = TestChain::with_current_rules(4, build_parameters());
         let (state, mut pool) = (chain.ledger.get_view(), CommandPool::default());
@@ -166,5 +183,34 @@ mod tests {
         let reports = placement.reports.iter();
         let actual = Vec::from_iter(reports.map(|report| report.get_round_trip_ms(validators, 3)));
         assert_eq!(actual, [UNKNOWN_ROUND_TRIP_MS; 3], "the placement has an outdated report");
+    }
+
+    #[test]
+    fn a_report_is_replaced_at_a_limited_rate_and_expires_unless_it_is_repeated() {
+        let chain = TestChain::with_current_rules(4, build_parameters());
+        let state = chain.ledger.get_view();
+        let validators = state.get_validators();
+        // Landmark 0 reports 1 ms at time 0, and each of `seeds` reports `UNKNOWN_ROUND_TRIP_MS` at `now`.
+        let count_reports = |seeds: std::ops::Range<_>, now| {
+            let mut pool = CommandPool::default();
+            let later_reports = seeds.map(|seed| (seed, UNKNOWN_ROUND_TRIP_MS, now));
+            for (seed, round_trip_ms, at) in
+                [(0, 1, Duration::ZERO)].into_iter().chain(later_reports)
+            {
+                let keys = derive_keys(seed);
+                let index = validators.find_identity(&keys.get_public_keys().identity_key).unwrap();
+                let report = keys.create_round_trip_report(state, index, &[1, 1, 1, round_trip_ms]);
+                pool.add_report(state, report, at).unwrap();
+            }
+            let command = pool.get_command(state, &state.lineage, now + REPORT_GRACE_PERIOD)?;
+            let ReconfigurationCommand::Placement(placement) = command else { return None };
+            let is_old = |report: &&RoundTripReport| report.get_round_trip_ms(validators, 3) == 1;
+            Some((placement.reports.len(), placement.reports.iter().filter(is_old).count()))
+        };
+        assert_eq!(count_reports(0..3, REPORT_INTERVAL / 4), Some((3, 1)));
+        assert_eq!(count_reports(0..3, REPORT_INTERVAL), Some((3, 0)));
+        assert_eq!(count_reports(1..3, REPORT_INTERVAL), Some((3, 1)));
+        assert_eq!(count_reports(1..3, REPORT_LIFETIME), None);
+        assert_eq!(count_reports(1..4, REPORT_LIFETIME), Some((3, 0)));
     }
 }

@@ -241,8 +241,8 @@ pub(super) fn find_membership(
     state: &EpochState,
     versions: VersionRange,
 ) -> Option<Membership> {
-    let is_spoken = versions.contains(state.get_active_version());
-    keyring.find_membership(state.get_validators()).filter(|_| is_spoken)
+    let is_supported = versions.contains(state.get_active_version());
+    keyring.find_membership(state.get_validators()).filter(|_| is_supported)
 }
 
 fn get_boundary(state: &EpochState) -> Option<Height> {

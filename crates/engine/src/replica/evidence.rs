@@ -131,7 +131,7 @@ impl Replica {
             false => self.floor_evidence.evidence.build_proof(epoch),
         };
         if let Some(proof) = proof {
-            self.limits.record_answer(sender.source, 0);
+            self.limits.record_response(sender.source, 0);
             Message::FloorProof(proof).send(&[sender.identity], host);
         }
     }

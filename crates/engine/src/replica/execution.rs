@@ -4,7 +4,7 @@
 //! The executor has one job at a time. Meanwhile consensus goes on, and what it decides waits in
 //! its block tree, so a slow executor fills the window instead of a queue.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::mem::discriminant;
 use std::sync::Arc;
 
@@ -36,7 +36,7 @@ pub(super) enum Origin {
     BackupUpstream(PublicKey),
     /// A former upstream, or the source of a validator's feed.
     OtherPeer(PublicKey),
-    /// Its blocks may have committed long ago.
+    /// The synchronizer's blocks may have committed long ago.
     Synchronizer,
 }
 
@@ -174,7 +174,7 @@ impl Replica {
             .is_some()
     }
 
-    /// Its certificate makes this node fetch the blocks of a short gap by hash.
+    /// The page's certificate makes this node fetch the blocks of a short gap by hash.
     fn receive_early_page(
         &mut self,
         page: &CommittedBlocks,
@@ -266,9 +266,9 @@ impl Replica {
         ExecutionResult { outcomes, chain }: ExecutionResult,
         host: &mut dyn Host,
     ) {
-        let (origin, blocks) = self.execution.running.take().expect("each result answers a job");
+        let (origin, blocks) = self.execution.running.take().expect("each result belongs to a job");
         self.execution.lacks_commit_record = self.execution.commit_record.is_none();
-        self.unposted_records.extend(self.execution.commit_record.take());
+        self.journal.add_records(self.execution.commit_record.take());
         self.chain = chain;
         tracing::trace!(round = %self.chain.get_head().round, "executed");
         self.progress.record_commit(origin != Origin::Synchronizer, host.get_time().monotonic);
@@ -278,7 +278,7 @@ impl Replica {
         } else {
             self.adopt_outcomes(&outcomes, host);
         }
-        // The status has gone out, so that no answer is ahead of the headers that come with it.
+        // The status has gone out, so that no response is ahead of the headers that come with it.
         self.payloads
             .events
             .push(ReplicaEvent::Executed { outcomes, chain: Box::new(self.chain.clone()) });
@@ -300,7 +300,7 @@ impl Replica {
             && !commit.get_round().is_legacy()
         {
             let proof = CommitProof { descendants: Vec::new(), certificate: commit.quorum.clone() };
-            self.unposted_records.push(JournalRecord::Commit { height, block_hash, proof });
+            self.journal.add_records([JournalRecord::Commit { height, block_hash, proof }]);
             self.execution.lacks_commit_record = false;
         }
     }
@@ -330,7 +330,10 @@ impl Replica {
             if let Some(snapshot) = &executed.checkpoint
                 && !lacks_generation(snapshot, &self.generations.lineage)
             {
-                host.post(KeysInput::Snapshot(Box::new(snapshot.clone())));
+                host.post(match snapshot.is_initial_state() {
+                    true => KeysInput::InitialState(Box::new(snapshot.clone())),
+                    false => KeysInput::Snapshot(Box::new(snapshot.clone())),
+                });
             }
         }
         self.adopt_chain_state(host);
@@ -364,7 +367,7 @@ impl Replica {
             now,
         };
         self.epochs.follow_state(&self.chain, environment);
-        // The answers cover only the members and certificates of the epochs that were live.
+        // The responses cover only the members and certificates of the epochs that were live.
         if previous.get_epoch() != state.get_epoch()
             || previous.get_next_epoch().is_some() != state.get_next_epoch().is_some()
         {
@@ -375,21 +378,13 @@ impl Replica {
             let is_switching = state.get_next_epoch().is_some();
             let protocol_version = state.get_active_version().0;
             tracing::info!(%epoch, phase, is_switching, protocol_version, height = %head.height, "the epoch state changed");
-            self.publish_peers(host);
+            self.listed_peers.follow_state(&state, host);
             self.commands.follow_state(&state);
-            self.predicted_leader = None;
+            self.payloads.predicted_leader = None;
             self.renew_subscriptions(host);
         }
         self.update_sync_status(host);
         self.report_status(host);
-    }
-
-    pub(super) fn publish_peers(&self, host: &mut dyn Host) {
-        let sets = self.get_state().iter_sets().map(|set| {
-            let members = set.get_members().iter();
-            members.map(|member| (member.keys.identity_key, member.address.clone())).collect()
-        });
-        host.notify(Notification::Peers(merge_addresses(sets)));
     }
 
     pub(super) fn has_trust_expired(&self, now: Time) -> bool {
@@ -402,30 +397,5 @@ impl Replica {
             trusted_hash,
             now.wall_ms,
         )
-    }
-}
-
-/// Lists the addresses to dial, given those of the previous, the current and any next set. A current
-/// address replaces a previous one. A next one is added, since its validator may move at any time.
-fn merge_addresses<T: Ord>(mut sets: impl Iterator<Item = Vec<(T, String)>>) -> Vec<(T, String)> {
-    let effective: BTreeMap<_, _> = sets.by_ref().take(2).flatten().collect();
-    BTreeSet::from_iter(effective.into_iter().chain(sets.flatten())).into_iter().collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::merge_addresses;
-
-    #[test]
-    fn the_current_address_is_dialed_until_the_next_one_takes_effect() {
-        let build_entry = |address: &&str| ("identity", address.to_string());
-        for (addresses, expected) in [
-            (&["a:1", "a:1", "b:1"][..], &["a:1", "b:1"][..]),
-            (&["a:1", "b:1"], &["b:1"]),
-            (&["a:1", "b:1", "b:1"], &["b:1"]),
-        ] {
-            let sets = addresses.iter().map(|address| vec![build_entry(address)]);
-            assert_eq!(merge_addresses(sets), Vec::from_iter(expected.iter().map(build_entry)));
-        }
     }
 }

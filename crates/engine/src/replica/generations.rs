@@ -1,6 +1,6 @@
 //! Learning of a newer generation, and following it or stopping.
 //!
-//! A node after generation 0 tells each new peer its number. A peer that hears a higher number asks
+//! A node after generation 0 sends each new peer its number. A peer that receives a higher number asks
 //! for the [`GenerationProof`]. The generation is proven by that proof's signatures, by a verified
 //! snapshot, by the operator's trusted hash, or by validators with more than 1/3 of the stake, one of which is honest.
 //!
@@ -137,7 +137,7 @@ impl Replica {
             trusted_hash
                 .into_iter()
                 .for_each(|hash| proof.add_trusted_statement(&self.chain, hash));
-            self.limits.record_answer(sender.source, handoff_types::get_encoded_size(&proof));
+            self.limits.record_response(sender.source, handoff_types::get_encoded_size(&proof));
             Message::GenerationProof(Box::new(proof)).send(&[sender.identity], host);
         }
     }
@@ -187,7 +187,7 @@ impl Replica {
         });
         self.resumption.require_nonce(&mut self.safety, now);
         self.reset_resume_floor();
-        self.unposted_records.push(JournalRecord::Safety(self.safety.get_record().clone()));
+        self.journal.add_records([JournalRecord::Safety(self.safety.get_record().clone())]);
         self.post_records(None, host);
         host.post(JournalInput::Lineage(lineage.clone()));
         host.post(SyncInput::Lineage(lineage.clone()));

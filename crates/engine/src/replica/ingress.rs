@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::time::Duration;
 
 use handoff_consensus::{ConsensusError, ConsensusMessage};
-use handoff_types::{Block, Channel, Epoch, Peer, Term, ValidatorIndex, decode};
+use handoff_types::{Block, Channel, Peer, decode};
 
 use super::Replica;
 use super::epochs::LiveEpoch;
@@ -15,9 +15,6 @@ use crate::{Host, MAX_REPLICA_MESSAGE_BYTES, Message, SyncInput};
 
 /// After a stall of this length, a validator that is still behind this node may be on another history.
 const FORK_CHECK_DELAY: Duration = Duration::from_secs(2);
-
-/// The followed term and leader of each live epoch. Early messages are retried when it changes.
-pub(super) type Leaderships = [Option<(Epoch, Term, Option<ValidatorIndex>)>; 2];
 
 impl Replica {
     pub(super) fn handle_bytes(&mut self, peer: Peer, bytes: &[u8], host: &mut dyn Host) {
@@ -39,27 +36,26 @@ impl Replica {
     /// Returns whether there was any message to retry.
     pub(super) fn retry_early_messages(&mut self, host: &mut dyn Host) -> bool {
         let mut has_retried = false;
-        loop {
-            let leaderships = [Some(&self.epochs.current), self.epochs.next.as_ref()].map(|live| {
-                let (term, leader) = live?.consensus.get_leadership();
-                Some((live?.state.get_epoch(), term, leader))
-            });
-            if std::mem::replace(&mut self.leaderships, leaderships) == leaderships {
-                return has_retried;
-            }
-            for (sender, message) in self.limits.take_early_messages() {
+        while let Some(messages) = self.early_messages.take_retriable(&self.epochs) {
+            for (sender, message) in messages {
                 has_retried = true;
                 if !self.penalties.is_penalized(&sender, host.get_time().monotonic) {
                     self.handle_message(sender, message, host);
                 }
             }
         }
+        has_retried
     }
 
     pub(super) fn hold_early_message(&mut self, sender: Sender, message: Message, host: &dyn Host) {
         if sender.is_validator() {
             let is_proposer = self.list_proposers(usize::MAX).contains(&sender.identity);
-            self.limits.hold_early_message(sender, message, is_proposer, host.get_time().monotonic);
+            self.early_messages.hold_message(
+                sender,
+                message,
+                is_proposer,
+                host.get_time().monotonic,
+            );
         }
     }
 
@@ -122,11 +118,12 @@ impl Replica {
             | Message::Probe { .. }
             | Message::FloorQuery(_)
             | Message::VoteRequest { .. }
+            | Message::LockQuery { .. }
             | Message::Generation { .. }
                 if !self.limits.can_respond(source) => {}
             Message::FetchBlocks { hash, above } => self.serve_blocks(sender, hash, above, host),
             Message::Blocks(blocks) => {
-                self.block_fetcher.record_answer(&sender.peer);
+                self.block_fetcher.record_response(&sender.peer);
                 self.receive_fetched_blocks(blocks, now)?
             }
             Message::Probe { challenge } => self.respond_to_probe(sender, challenge, host),
@@ -136,12 +133,18 @@ impl Replica {
                 }
             }
             Message::VoteRequest { after } => {
-                self.limits.record_answer(source, 0);
+                self.limits.record_response(source, 0);
                 if let Some(response) =
                     build_response(&self.epochs.current.consensus, &self.safety, after)
                 {
                     response.send(&[identity], host);
                 }
+            }
+            Message::LockQuery { domain, nonce } => {
+                self.respond_to_lock_query(sender, (domain, nonce), host)
+            }
+            Message::Lock { domain, nonce, round } => {
+                self.receive_lock(sender, (domain, nonce), round)
             }
             Message::Generation { number, trusted_hash } => {
                 self.receive_generation_number(sender, number, trusted_hash, host)
@@ -196,7 +199,7 @@ impl Replica {
                 }
                 self.resumption.record_peer_report(&sender.peer, is_ahead, now);
                 if is_same_epoch && stalled_challenge == Some(self.resumption.challenge) {
-                    self.resumption.record_answer(&sender.peer, state, record_state, now);
+                    self.resumption.record_response(&sender.peer, state, record_state, now);
                 }
             }
             Message::Proposers(proposers) => {

@@ -8,8 +8,6 @@ use handoff_types::{Landmarks, Threshold, UNKNOWN_ROUND_TRIP_MS, ValidatorIndex}
 use super::Replica;
 use crate::{Host, Message};
 
-pub(super) const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
-
 impl Replica {
     pub(super) fn measure_network(&mut self, host: &mut dyn Host) {
         let now = host.get_time().monotonic;
@@ -18,6 +16,7 @@ impl Replica {
             host.is_connected(peer)
                 || state.iter_sets().any(|set| set.find_identity(peer).is_some())
         });
+        self.update_leavers();
         let validators = state.get_validators();
         let indices = 0..validators.get_members().len() as ValidatorIndex;
         let round_trips: Vec<_> =
@@ -84,6 +83,16 @@ impl Replica {
         if last_of_quorum.is_some() {
             self.report_round_trips(&round_trips, host);
         }
+    }
+
+    fn update_leavers(&mut self) {
+        let live = &mut self.epochs.current;
+        let next_validators = live.state.get_next_validators();
+        let pending_set = self.chain.get_validator_policy().get_pending_set();
+        live.consensus.set_leavers(|validator| match next_validators {
+            Some(validators) => validators.find_account(&validator.account).is_none(),
+            None => !pending_set.contains_key(&validator.account),
+        });
     }
 
     fn report_round_trips(&mut self, round_trips: &[Option<Duration>], host: &mut dyn Host) {

@@ -10,13 +10,18 @@ mod block_sizer;
 mod blocks;
 mod commands;
 mod conflict_guard;
+mod early_messages;
 mod epochs;
 mod evidence;
 mod execution;
 mod failover;
 mod fork_detector;
+mod freeze;
 mod generations;
 mod ingress;
+mod journal_buffer;
+mod listed_peers;
+mod lock_queries;
 mod measurement;
 mod network_time;
 mod payloads;
@@ -26,6 +31,7 @@ mod proposing;
 mod resumption;
 mod status;
 mod streaming;
+mod timers;
 mod verification;
 mod vote_audit;
 
@@ -38,23 +44,20 @@ use handoff_dissemination::{Assembler, Localities};
 use handoff_signer::{Keyring, SafetyRules};
 use handoff_storage::JournalRecord;
 use handoff_types::{
-    Block, Certificate, ChainTime, EpochState, GenesisSpec, Lineage, PublicKey, Randomness,
-    SafetyRecord,
+    Block, Certificate, ChainTime, EpochState, GenesisSpec, Lineage, Randomness, SafetyRecord,
 };
 
 use crate::penalties::Penalties;
 use crate::{
-    Actor, EngineError, Host, JournalInput, KeysInput, Message, Notification, Options,
-    ReplicaInput, SyncInput, WitnessUpdate,
+    Actor, EngineError, Host, KeysInput, Message, Notification, Options, ReplicaInput, SyncInput,
 };
 pub(crate) use conflict_guard::ConflictGuard;
 use epochs::{Environment, LiveEpochs};
 use execution::Origin;
 pub use failover::Failover;
 pub(crate) use generations::lacks_generation;
-
-/// How often the replica checks its coarse timers: resends, probes and subscriptions.
-const TICK_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) use listed_peers::ListedPeers;
+use timers::Tick;
 
 pub(crate) struct Replica {
     spec: Arc<GenesisSpec>,
@@ -76,7 +79,13 @@ pub(crate) struct Replica {
     payloads: payloads::PayloadLink,
     forks: fork_detector::ForkDetector,
     floor_evidence: evidence::FloorEvidence,
+    freeze: freeze::FreezePreparation,
+    pub listed_peers: ListedPeers,
     limits: peer_limits::PeerLimits,
+    early_messages: early_messages::EarlyMessages,
+    journal: journal_buffer::JournalBuffer,
+    timers: timers::Timers,
+    lock_queries: lock_queries::LockQueries,
     streams: streaming::BlockStreams,
     generations: generations::Generations,
     penalties: Penalties,
@@ -85,17 +94,6 @@ pub(crate) struct Replica {
     resumption: resumption::Resumption,
     verification: verification::VerificationQueue,
     vote_audits: vote_audit::VoteAudits,
-
-    leaderships: ingress::Leaderships,
-    /// The first leader of the next epoch, if the uncommitted switch commits.
-    predicted_leader: Option<PublicKey>,
-    /// The certificate that committed the head at the start. It can show a peer's record to be old.
-    pub journaled_commit: Option<Certificate>,
-    /// Records that the next post to the journal carries.
-    unposted_records: Vec<JournalRecord>,
-    unposted_witness: Option<WitnessUpdate>,
-    next_tick_at: Option<Duration>,
-    next_measurement_at: Duration,
 }
 
 impl Replica {
@@ -145,24 +143,28 @@ impl Replica {
             payloads: Default::default(),
             forks: Default::default(),
             floor_evidence: Default::default(),
-            journaled_commit: None,
+            freeze: Default::default(),
+            early_messages: Default::default(),
+            journal: Default::default(),
+            timers: Default::default(),
+            listed_peers: Default::default(),
             limits: Default::default(),
+            lock_queries: Default::default(),
             streams: Default::default(),
             penalties: Default::default(),
             progress: Default::default(),
             status: Default::default(),
-            leaderships: Default::default(),
-            predicted_leader: None,
-            unposted_records: Vec::new(),
-            unposted_witness: None,
-            next_tick_at: None,
-            next_measurement_at: Duration::ZERO,
         }
     }
 
     /// States that a witness matches the record with which this replica was created.
     pub fn record_witness(&mut self) {
         self.resumption.record_witness();
+    }
+
+    /// Restores the certificate that committed the head with which this replica was created.
+    pub fn set_journaled_commit(&mut self, commit: Option<Certificate>) {
+        self.progress.journaled_commit = commit;
     }
 
     fn get_state(&self) -> &Arc<EpochState> {
@@ -181,9 +183,9 @@ impl Replica {
             self.epochs.poll_consensus(&mut self.safety, host, now);
             self.apply_effects(host);
             if let Some((record, sync_id)) = self.safety.take_sync_request() {
-                self.unposted_witness =
+                self.journal.witness =
                     self.resumption.build_witness_update(&self.safety, &self.generations.lineage);
-                self.unposted_records.push(JournalRecord::Safety(record));
+                self.journal.add_records([JournalRecord::Safety(record)]);
                 self.post_records(Some(sync_id), host);
             }
             self.verification.request_payloads(&mut self.epochs, &self.generations.lineage, host);
@@ -204,7 +206,7 @@ impl Replica {
                 match effect {
                     Effect::Append(block) => {
                         self.resumption.record_journaled_height(block.header.height);
-                        self.unposted_records.push(JournalRecord::Block(block))
+                        self.journal.add_records([JournalRecord::Block(block)])
                     }
                     Effect::VerifyPayload(block) => self.verification.add_block(block),
                     Effect::Send(recipients, mut message) => {
@@ -231,23 +233,16 @@ impl Replica {
     /// Commit records of empty blocks wait for the next vote's post or tick, to save a wake-up.
     fn post_records(&mut self, mut sync_id: Option<u64>, host: &mut dyn Host) {
         if let Some(record) = self.floor_evidence.take_record(&self.resumption.floor) {
-            self.unposted_records.push(record);
+            self.journal.add_records([record]);
             // Below the floor, no vote may follow to sync the record. No vote waits for id 0.
             if !resumption::has_reached_floor(&self.epochs, &self.resumption.floor) {
                 sync_id.get_or_insert(0);
             }
         }
-        if !self.unposted_records.is_empty() {
-            let records = std::mem::take(&mut self.unposted_records);
-            host.post(JournalInput::Append {
-                records,
-                sync_id,
-                witness: self.unposted_witness.take(),
-            });
-        }
+        self.journal.post_records(sync_id, host);
     }
 
-    fn run_tick(&mut self, now: Duration, host: &mut dyn Host) {
+    fn run_tick(&mut self, tick: Tick, now: Duration, host: &mut dyn Host) {
         self.journal_snapshot_commit();
         self.post_records(None, host);
         self.update_network_time(now, host);
@@ -256,21 +251,24 @@ impl Replica {
         self.offer_record();
         self.resumption.detect_stall(&self.epochs.current, now);
         self.generations.inform_peers(host);
-        if !self.status.is_current() || now >= self.next_measurement_at {
+        if !self.status.is_current() || tick == Tick::WithMeasurement {
             self.generations.request_proof(host);
         }
         self.probe_peers(host);
         self.renew_subscriptions(host);
-        self.limits.start_tick(now);
+        self.limits.start_tick();
+        self.early_messages.remove_expired(now);
         self.penalties.remove_expired(&self.epochs.current.state, now);
         self.assembler.remove_expired_shards(now);
-        if now >= self.next_measurement_at {
-            self.next_measurement_at = now + measurement::MEASUREMENT_INTERVAL;
+        if tick == Tick::WithMeasurement {
             self.network_time
                 .remove_stale_samples(self.epochs.current.state.get_validators(), host);
             self.vote_audits.poll_audits(&self.epochs.current, host);
             self.measure_network(host);
             self.send_announcements(host);
+            let (validators, is_current) =
+                (self.epochs.current.state.get_validators(), self.status.is_current());
+            self.listed_peers.follow_routes(validators, &self.keyring, is_current, host);
         }
     }
 
@@ -351,29 +349,28 @@ impl Actor for Replica {
                     .iter()
                     .for_each(|identity| self.localities.record_disconnection(identity));
             }
-            ReplicaInput::SignerAnswered => {}
+            ReplicaInput::SignerResponded => {}
         }
         Ok(())
     }
 
     fn poll(&mut self, host: &mut dyn Host) -> Result<Option<Duration>, EngineError> {
         let now = host.get_time().monotonic;
-        if self.next_tick_at.is_none() {
+        if self.timers.get_deadline().is_none() {
             self.resumption.record_start(
                 self.chain.get_head(),
                 &self.spec,
                 &self.options,
                 host.get_time(),
             );
-            self.execution.lacks_commit_record = self.journaled_commit.is_none();
+            self.execution.lacks_commit_record = self.progress.journaled_commit.is_none();
             host.post(KeysInput::EpochState(self.get_state().clone()));
             host.post(SyncInput::Lineage(self.generations.lineage.clone()));
-            self.publish_peers(host);
+            self.listed_peers.follow_state(&self.epochs.current.state, host);
             self.report_progress(host);
         }
-        if self.next_tick_at.is_none_or(|at| now >= at) {
-            self.next_tick_at = Some(now + TICK_INTERVAL);
-            self.run_tick(now, host);
+        if let Some(tick) = self.timers.start_tick(now) {
+            self.run_tick(tick, now, host);
         }
         if self.options.is_observer {
             crate::freshness::refuse_observer_membership(&self.keyring, self.get_state())?;
@@ -381,11 +378,19 @@ impl Actor for Replica {
         self.start_execution(host);
         self.resumption.resume_if_stalled(&mut self.epochs, &mut self.safety, &self.keyring, host);
         let proposal_deadline = self.drive_consensus(host);
+        self.publish_lag(now);
+        self.request_freeze_prediction(host);
+        let query_deadline = self.poll_lock_queries(host);
         self.update_payload_actor(host);
         let relay_deadline =
             self.epochs.iter_mut().filter_map(|live| live.send_overdue_proposals(host)).min();
-        let deadlines =
-            [self.next_tick_at, proposal_deadline, relay_deadline, self.fetch_missing_blocks(host)];
+        let deadlines = [
+            self.timers.get_deadline(),
+            proposal_deadline,
+            query_deadline,
+            relay_deadline,
+            self.fetch_missing_blocks(host),
+        ];
         let consensus_deadlines = self.epochs.iter().map(|live| live.consensus.get_deadline());
         Ok(deadlines.into_iter().chain(consensus_deadlines).flatten().min())
     }

@@ -30,8 +30,13 @@ pub(super) struct PayloadLink {
     /// Whether the last payload left items in the queue.
     pub has_backlog: bool,
     pub next_payload: NextPayload,
+    /// Whether an empty block has been proposed since `next_payload` was requested.
+    pub is_payload_late: bool,
+    /// The first leader of the next epoch, if the uncommitted switch commits.
+    pub predicted_leader: Option<PublicKey>,
     targets: StreamTargets,
     is_loaded: bool,
+    queries_locks: bool,
 }
 
 impl PayloadLink {
@@ -54,7 +59,7 @@ impl Replica {
                 .into_iter()
                 .map(|index| live.get_identity(index))
         });
-        let mut proposers: Vec<_> = indices.chain(self.predicted_leader).collect();
+        let mut proposers: Vec<_> = indices.chain(self.payloads.predicted_leader).collect();
         proposers.sort_unstable();
         proposers.dedup();
         proposers
@@ -77,7 +82,8 @@ impl Replica {
         let blocks = self.epochs.iter().flat_map(|live| live.consensus.list_uncommitted_blocks());
         let blocks: Vec<_> =
             blocks.chain(self.execution.get_running_blocks().iter().cloned()).collect();
-        self.predicted_leader
+        self.payloads
+            .predicted_leader
             .take_if(|_| blocks.iter().all(|block| block.payload.get_switch().is_none()));
         self.payloads.events.push(ReplicaEvent::BranchSelected(blocks));
     }
@@ -105,8 +111,12 @@ impl Replica {
         let upstream_gateway =
             self.streams.upstreams.get_primary().filter(|_| unreachable_count > 0);
         let targets = StreamTargets { proposers, own_identity, upstream_gateway };
-        if targets != self.payloads.targets || !self.payloads.events.is_empty() {
-            self.payloads.targets = targets;
+        let queries_locks = self.should_query_locks();
+        if targets != self.payloads.targets
+            || queries_locks != self.payloads.queries_locks
+            || !self.payloads.events.is_empty()
+        {
+            (self.payloads.targets, self.payloads.queries_locks) = (targets, queries_locks);
             self.post_update(host);
         }
     }
@@ -138,6 +148,7 @@ impl Replica {
             admits_transactions: self.status.admits_transactions,
             is_aggregating: self.epochs.iter().any(|live| live.consensus.is_aggregating()),
             is_leading,
+            queries_locks: self.payloads.queries_locks,
             is_loaded,
             can_complain: round_trip.is_some(),
             bound,
@@ -151,6 +162,7 @@ impl Replica {
     pub(super) fn receive_payload_event(&mut self, event: PayloadEvent, now: Duration) {
         match event {
             PayloadEvent::Available => self.payloads.has_items = true,
+            PayloadEvent::Barrier(barrier) => self.lock_queries.set_barrier(barrier),
             PayloadEvent::Built(built) => {
                 if let NextPayload::Requested { at } = self.payloads.next_payload {
                     let delay = now.saturating_sub(at).max(built.verification_delay);

@@ -34,6 +34,8 @@ pub(super) struct Progress {
     /// The last commit of any kind, and the last that did not come from a page of old blocks.
     pub last_commit_at: Option<Duration>,
     pub last_live_commit_at: Option<Duration>,
+    /// The certificate that committed the head at the start. It can show a peer's record to be old.
+    pub journaled_commit: Option<Certificate>,
     advertised: Option<AdvertisedHeight>,
     /// When the first advertisement since the last commit arrived.
     first_claim_at: Option<Duration>,
@@ -184,7 +186,7 @@ impl Replica {
         let can_resume = is_stalled
             && super::resumption::has_reached_floor(&self.epochs, &self.resumption.floor);
         let mut certificates = Box::new(current.consensus.get_core().get_certificates().clone());
-        let journaled_commit = self.journaled_commit.clone().filter(|commit| {
+        let journaled_commit = self.progress.journaled_commit.clone().filter(|commit| {
             commit.kind == VoteKind::Commit && commit.get_target().epoch == certificates.get_epoch()
         });
         certificates.commit = journaled_commit
@@ -208,7 +210,7 @@ impl Replica {
             stalled_challenge: can_resume.then_some(challenge),
             record_state: self.resumption.get_record_state(current, &self.safety),
         };
-        self.limits.record_answer(sender.source, 0);
+        self.limits.record_response(sender.source, 0);
         progress.send(&[sender.identity], host);
     }
 }

@@ -79,6 +79,10 @@ impl Replica {
                 let margin = tuning.takeover_margin + compute_transfer_time(block_bytes);
                 (at.max(slot.busy_at) + margin / 4, false)
             }
+            // That block has taken only the payload's round, and not its turn.
+            NextPayload::Built(_) if self.payloads.is_payload_late => {
+                (slot.busy_at.min(slot.command_at), false)
+            }
             NextPayload::Built(_) => (slot.busy_at, false),
         };
         // With a backlog, nothing is gained by waiting for more items.
@@ -89,6 +93,8 @@ impl Replica {
         } else {
             let built =
                 if must_be_empty { BuiltPayload::default() } else { self.take_payload(command) };
+            self.payloads.is_payload_late =
+                matches!(self.payloads.next_payload, NextPayload::Requested { .. });
             self.propose_block(epoch, built, host);
         }
         Ok(())
@@ -111,6 +117,7 @@ impl Replica {
         self.follow_branch();
         self.payloads.events.push(ReplicaEvent::PayloadRequested { max_bytes });
         self.payloads.next_payload = NextPayload::Requested { at: now };
+        self.payloads.is_payload_late = false;
     }
 
     /// Adds `command` to the built payload. If they do not fit one block, the payload waits.

@@ -226,7 +226,7 @@ impl Resumption {
     }
 
     /// The response of `peer` is from the epoch of `state`, and its certificates have been adopted.
-    pub fn record_answer(
+    pub fn record_response(
         &mut self,
         peer: &Peer,
         state: &EpochState,

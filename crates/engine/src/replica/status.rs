@@ -1,9 +1,10 @@
 //! What the replica tells the other actors and the operator about itself.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_types::{ProtocolVersion, VersionError};
+use handoff_types::{Epoch, ProtocolVersion, Round, VersionError};
 
 use super::Replica;
 use crate::{Host, JournalInput, KeysInput, Notification, ReplicaStatus};
@@ -14,6 +15,9 @@ const STALE_AFTER: Duration = Duration::from_secs(2);
 const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 /// A joiner syncs its safety record at this interval, so that [`SYNC_TIMEOUT`] applies to it.
 const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Past this many unexecuted commits, a new one shares the time of its predecessor.
+const MAX_UNEXECUTED_COMMITS: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct StatusTracker {
@@ -35,6 +39,8 @@ pub(crate) struct StatusTracker {
     version_error: Option<VersionError>,
     /// The payload actor's gauge of the transactions that clients wait for.
     pub stream_gauges: Arc<crate::StreamGauges>,
+    /// The commits that this node has not executed, each with the time at which it learned of it.
+    unexecuted_commits: VecDeque<((Epoch, Round), Duration)>,
     pub timeout_count: u64,
     pub takeover_count: u64,
 }
@@ -63,6 +69,22 @@ impl StatusTracker {
         (std::mem::replace(&mut self.is_ready, is_ready) != is_ready).then_some(is_ready)
     }
 
+    /// Returns the age of the oldest commit above `executed`. `newest` is the highest known commit.
+    fn update_lag(
+        &mut self,
+        newest: Option<(Epoch, Round)>,
+        executed: (Epoch, Round),
+        now: Duration,
+    ) -> Duration {
+        let commits = &mut self.unexecuted_commits;
+        if let Some(newest) = newest.filter(|id| commits.back().is_none_or(|(last, _)| last < id)) {
+            let last = (commits.len() == MAX_UNEXECUTED_COMMITS).then(|| commits.pop_back());
+            commits.push_back((newest, last.flatten().map_or(now, |(_, known_at)| known_at)));
+        }
+        while commits.pop_front_if(|(id, _)| *id <= executed).is_some() {}
+        commits.front().map_or(Duration::ZERO, |(_, known_at)| now.saturating_sub(*known_at))
+    }
+
     /// Returns whether a probe is due. A stopped chain cannot prune the journal, so only a current
     /// node appends the record.
     fn start_disk_probe(&mut self, now: Duration) -> bool {
@@ -75,6 +97,16 @@ impl StatusTracker {
 }
 
 impl Replica {
+    pub(super) fn publish_lag(&mut self, now: Duration) {
+        let commits = self.epochs.iter().filter_map(|live| {
+            let commit = live.consensus.get_core().get_certificates().commit.as_ref()?;
+            Some((live.state.get_epoch(), commit.get_round()))
+        });
+        let executed = (self.get_state().get_epoch(), self.chain.get_head().round);
+        let lag = self.status.update_lag(commits.max(), executed, now);
+        self.status.stream_gauges.set_lag(lag);
+    }
+
     /// Syncs the safety record of a joiner, which has no votes whose syncs would show a hung disk.
     pub(super) fn probe_disk(&mut self, now: Duration) {
         if self.safety.count_pending_syncs() > 0
@@ -196,7 +228,26 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
-    use super::{Duration, StatusTracker};
+    use super::{Duration, Epoch, Round, StatusTracker};
+
+    #[test]
+    fn the_lag_is_the_age_of_the_oldest_unexecuted_commit() {
+        let mut status = StatusTracker::default();
+        for (now_ms, newest, executed, expected_ms) in [
+            (0, (0, 1), (0, 0), 0),
+            (100, (0, 2), (0, 0), 100),
+            (250, (0, 2), (0, 1), 150),
+            (300, (0, 2), (0, 2), 0),
+            (400, (0, 9), (0, 2), 0),
+            (500, (1, 1), (0, 8), 100),
+            (650, (1, 1), (1, 0), 150),
+        ] {
+            let [newest, executed] =
+                [newest, executed].map(|(epoch, round)| (Epoch(epoch), Round(round)));
+            let lag = status.update_lag(Some(newest), executed, Duration::from_millis(now_ms));
+            assert_eq!(lag.as_millis(), expected_ms, "at {now_ms} ms");
+        }
+    }
 
     #[test]
     fn readiness_ends_only_while_one_sync_is_overdue() {

@@ -7,6 +7,10 @@
 //!
 //! A Byzantine leader can keep its proposals from a validator. So an audit fails only after leaders
 //! with more than 1/3 of the stake, and thus an honest one, have each led for [`MIN_LEAD_POLLS`].
+//!
+//! Auditing 100 validators takes about 8 minutes, and no audit fails while terms are shorter than 4
+//! s. A validator that sends its votes only to auditors passes, since it cannot be told from one
+//! whose aggregators omit it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -298,7 +298,9 @@ fn no_checkpoint_is_signed_between_the_branch_and_the_commit_of_its_generation()
         let page = certify_in_lineage(&chain, 3, &lineage);
         node.deliver_input(ReplicaInput::Blocks(Box::new(page))).unwrap();
         assert_eq!(node.get_status().head, chain.ledger.get_head());
-        let is_snapshot = |input: &Input| matches!(input, Input::Keys(KeysInput::Snapshot(_)));
+        let is_snapshot = |input: &Input| {
+            matches!(input, Input::Keys(KeysInput::Snapshot(_) | KeysInput::InitialState(_)))
+        };
         assert_eq!(node.host.inputs.iter().any(is_snapshot), has_generation);
     }
 }

@@ -130,7 +130,6 @@ fn measure_dealing_delay(has_checkpoint: bool) -> Duration {
 
 /// See `journal/bugs/dkg-waits-for-state-roots.md`.
 #[test]
-#[should_panic(expected = "the DKG has waited for a state root")]
 fn a_slow_state_root_does_not_delay_a_dealing() {
     let (usual_delay, delay) = (measure_dealing_delay(false), measure_dealing_delay(true));
     assert!(

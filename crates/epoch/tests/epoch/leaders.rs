@@ -237,13 +237,13 @@ fn sampled_first_leader_is_preferred_and_depends_only_on_the_group_key() {
     assert!(counts[1].abs_diff(expected) < 120, "{counts:?}, expected {expected} at index 1");
 }
 
-/// Returns the percentage of the preferred leaders' stake that liars with 30% of the stake hold. They
+/// Returns the percentage of the preferred leaders' stake that Byzantine nodes with 30% of the stake hold. They
 /// report 0 ms to each other and `extra_ms` too much to the others, and respond `delay_ms` late.
-fn compute_liar_percent(fixture: &mut Fixture, extra_ms: u16, delay_ms: u16) -> usize {
-    let is_liar = |seed: u64| seed / 5 % 10 < 3;
+fn compute_byzantine_percent(fixture: &mut Fixture, extra_ms: u16, delay_ms: u16) -> usize {
+    let is_byzantine = |seed: u64| seed / 5 % 10 < 3;
     fixture.apply_placement(fixture.build_placement(|reporter, target| {
         let round_trip_ms = get_wan_round_trip_ms(reporter, target);
-        match (is_liar(reporter), is_liar(target)) {
+        match (is_byzantine(reporter), is_byzantine(target)) {
             (true, true) => 0,
             (true, false) => round_trip_ms + extra_ms,
             (false, true) => round_trip_ms + delay_ms,
@@ -251,17 +251,17 @@ fn compute_liar_percent(fixture: &mut Fixture, extra_ms: u16, delay_ms: u16) -> 
         }
     }));
     let seeds = fixture.list_preferred_seeds();
-    100 * seeds.iter().filter(|seed| is_liar(**seed)).count() / seeds.len()
+    100 * seeds.iter().filter(|seed| is_byzantine(**seed)).count() / seeds.len()
 }
 
 #[test]
-fn false_round_trips_give_liars_no_more_than_their_share_of_the_terms() {
+fn false_round_trips_give_byzantine_nodes_no_more_than_their_share_of_the_terms() {
     for count in [50, 150, 500] {
         let mut fixture = Fixture::new(build_equal_set(0..count));
         for (extra_ms, delay_ms) in [(0, 0), (20, 0), (1000, 0), (1000, 15)] {
             let [legacy_percent, percent] = [true, false].map(|is_legacy| {
                 fixture.is_legacy = is_legacy;
-                compute_liar_percent(&mut fixture, extra_ms, delay_ms)
+                compute_byzantine_percent(&mut fixture, extra_ms, delay_ms)
             });
             assert!(
                 percent <= 30 && legacy_percent > 45,

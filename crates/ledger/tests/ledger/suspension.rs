@@ -162,8 +162,9 @@ fn a_minority_that_claims_to_reach_a_validator_cannot_restart_its_count() {
     let mut chain = start_chain(&[10, 33, 28, 29], build_suspending_parameters());
     chain.finish_epoch_without(&[0]);
     chain.commit_reports(|reporter| {
-        let is_liar = *reporter == derive_account(1);
-        (*reporter != derive_account(0)).then(|| list_accounts(if is_liar { &[] } else { &[0] }))
+        let is_byzantine = *reporter == derive_account(1);
+        (*reporter != derive_account(0))
+            .then(|| list_accounts(if is_byzantine { &[] } else { &[0] }))
     });
     assert_eq!(chain.finish_epoch_without(&[0]), [derive_account(0)]);
 }

@@ -50,6 +50,15 @@ fn a_batch_is_admitted_as_a_whole_and_a_light_one_passes_a_flood() {
 }
 
 #[test]
+fn a_node_refuses_transfers_only_while_it_is_behind() {
+    let (mut mempool, behind) = (create_mempool(20_000), Conditions { is_behind: true, ..FUNDED });
+    assert!(mempool.submit_batch(sign_transfers(1, 0..10), behind).is_some());
+    mempool.submit_transactions(sign_transfers(1, 10..11), behind);
+    assert_eq!(take_admissions(&mut mempool), vec![Err(Resolution::Overloaded); 11]);
+    assert!(mempool.submit_batch(sign_transfers(1, 0..10), FUNDED).is_none());
+}
+
+#[test]
 fn a_congested_queue_refuses_a_whole_batch_below_its_limit() {
     let mut mempool = create_mempool(20_000);
     mempool.submit_batch(sign_transfers(1, 0..1000), FUNDED);

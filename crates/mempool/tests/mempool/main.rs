@@ -34,6 +34,7 @@ const BOUND: InclusionBound = InclusionBound {
 const FUNDED: Conditions = Conditions {
     state: &State { is_funded: true },
     is_current: true,
+    is_behind: false,
     time_ms: 0,
     min_lifetime_ms: 125,
     max_expiry_ms: 100_000,

@@ -133,7 +133,7 @@ impl Diagnosis {
                 )
             });
         let (absent_stake, total_stake) = (sum_stake(&absent).0, self.total_stake.0);
-        // The validators that this node does not hear may be a quorum by themselves.
+        // The validators that are silent to this node may be a quorum by themselves.
         let is_isolated = absent_stake * 3 > total_stake * 2;
         let alternative = if is_isolated { ", or this node is cut off from it" } else { "" };
         let absence = describe_absence(&absent, self.total_stake);

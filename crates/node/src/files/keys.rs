@@ -1,5 +1,9 @@
 //! Key files: JSON with mode 0600, plain or encrypted with a passphrase. No error message and no
 //! `Debug` output contains a seed.
+//!
+//! A plain file is JSON with `format_version` 1, a `kind` of `node` or `owner`, and a list of
+//! `seeds` in hex. A command replaces it atomically. One that is killed may leave a copy named like
+//! `.node.key.tmpXXXXXX`, which the next change of that file removes.
 
 use std::fs::File;
 use std::io::Write;

@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::Poll;
+use std::task::ready;
 use std::time::{Duration, Instant};
 
 use axum::Router;
@@ -20,6 +20,7 @@ use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::futures::Notified;
 use tokio::time::sleep;
 use tower::{Layer, Service};
 
@@ -39,9 +40,6 @@ const MAX_CONNECTIONS: usize = 4096;
 const MAX_REFUSED_CONNECTIONS: usize = 256;
 const REFUSED_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
 const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
-/// An executor reads no connection while this many of its HTTP/2 streams wait for their first poll.
-/// Otherwise each connection would start all of its streams before any is charged for a response.
-const MAX_UNSTARTED_STREAMS: usize = 1024;
 /// Bounds the request head, and the read buffer of an HTTP/1.1 connection.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// The unread request bodies that an HTTP/2 connection may buffer.
@@ -140,7 +138,7 @@ impl Connection {
             _ => schedule.record_read(Instant::now()),
         }
         let executor = schedule.get_executor();
-        let token = is_http2.then(|| self.api.unstarted_streams[executor as usize].clone());
+        let token = is_http2.then(|| self.api.unstarted_streams[executor as usize].add_stream());
         let request_charge = self.account.charge_request(&request);
         let (mut request, unread_body) = UnreadBody::watch_request(request);
         if is_http2 {
@@ -225,12 +223,16 @@ async fn serve_connection(
     // before their requests are accepted close the connection and fail all of its other requests.
     builder.http2().max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize);
     let mut serving = pin!(builder.serve_connection(TokioIo::new(socket), service));
+    let mut progress = pin!(None::<Notified>);
     let serve_in_turn = poll_fn(|context| {
-        let unstarted_streams = &api.unstarted_streams[schedule.get_executor() as usize];
-        if Arc::strong_count(unstarted_streams) > MAX_UNSTARTED_STREAMS {
-            // Those tasks are runnable, so they are ahead of this one in the run queue.
-            context.waker().wake_by_ref();
-            return Poll::Pending;
+        loop {
+            if let Some(progress) = progress.as_mut().as_pin_mut() {
+                ready!(progress.poll(context));
+            }
+            progress.set(api.unstarted_streams[schedule.get_executor() as usize].check_limit());
+            if progress.is_none() {
+                break;
+            }
         }
         serving.as_mut().poll(context)
     });

@@ -3,6 +3,8 @@
 //!
 //! A request without the header has generation 0. Its cursor may be from before a recovery or from
 //! after it, and the two requests are the same bytes, so only refusing both is safe.
+//!
+//! A generation that a later recovery has discarded as a whole resumes from position 0.
 
 use axum::extract::FromRequestParts;
 use axum::http::HeaderMap;

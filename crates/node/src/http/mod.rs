@@ -5,6 +5,19 @@
 //! - Only immutable facts and diagnostics come from local state alone.
 //! - No async thread waits for the disk: see [`Api::run_blocking`].
 //! - Every wait has a timeout, and everything that a client can accumulate has a limit.
+//!
+//! The manual has the limits that an ordinary client can reach. These are the others:
+//!
+//! - The batches being received total at most 32 MiB.
+//! - Beyond the limit on connections, 256 more get only health checks and metrics.
+//! - Of the submissions in progress, 1,024 may have a sender that seems to lack funds, and 64 may
+//!   wait for one id.
+//! - There are at most 4,096 look-ups of an id, 2,048 requests with `wait_ms` and 8,192 other reads
+//!   in progress. Health checks and metrics are exempt.
+//! - A page ends at about 4 MiB of entries, and a proved page where its proof would exceed 16,384
+//!   hashes. Without the account index, a request scans at most 65,536 entries.
+//! - `shares.rs` limits the wait for a worker thread, `scheduler.rs` the CPU time of reads, and
+//!   `memory.rs` and `read_buffer.rs` the memory of connections.
 
 mod activity;
 mod barrier_group;
@@ -27,6 +40,7 @@ mod startup;
 mod status_page;
 mod stored;
 mod unread_body;
+mod unstarted_streams;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -95,9 +109,8 @@ struct Api {
     incoming_batch_bytes: Limit,
     memory: MemoryBudget,
     read_buffers: MemoryBudget,
-    /// Each HTTP/2 stream holds a reference until its task is first polled. The index is
-    /// the stream's [`scheduler::Executor`].
-    unstarted_streams: [Arc<()>; 3],
+    /// The index is the streams' [`scheduler::Executor`].
+    unstarted_streams: [Arc<unstarted_streams::UnstartedStreams>; 3],
     cors: Option<tower_http::cors::CorsLayer>,
 }
 

@@ -247,7 +247,7 @@ impl Api {
         let absent_ids: Vec<_> = absent.map(|(id, _)| *id).collect();
         let mut stored = Ok(Vec::new().into_iter());
         if scope == SearchScope::WithStores && !absent_ids.is_empty() {
-            let entries = self.read_stored_log(move |log| Ok(find_entries(absent_ids)(log))).await;
+            let entries = self.search_stored_ids(find_entries(absent_ids)).await;
             stored = entries
                 .transpose()
                 .map(|entries| entries.unwrap_or_default().into_iter())

@@ -178,6 +178,23 @@ impl Api {
         )
     }
 
+    /// Like [`Api::read_stored_log`], within the lower limit of look-ups by id.
+    pub(super) async fn search_stored_ids<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&LogReader) -> T + Send + 'static,
+    ) -> Option<LogResult<T>> {
+        match self.node.stored_log.as_ref()?.acquire_id_permit() {
+            Err(error) => Some(Err(error)),
+            Ok(permit) => {
+                let run_query = move |log: &LogReader| {
+                    let _permit = permit;
+                    Ok(query(log))
+                };
+                self.read_stored_log(run_query).await
+            }
+        }
+    }
+
     /// Prefers the result of the stores, unless no store could have the entries.
     pub(super) fn select_log_result<T>(
         &self,

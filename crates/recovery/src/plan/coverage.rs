@@ -1,12 +1,16 @@
 //! How much of the stake and of the log the reports cover, and what may therefore be lost.
+//!
+//! `--intact` counts only if the report is newer than every node's last vote, and newer than the
+//! report of each validator that has neither an intact disk nor a vote counter that is ahead of its
+//! disk.
 
 use std::collections::BTreeMap;
 
+use handoff_store::list_uncovered_ranges;
 use handoff_types::{Amount, Epoch, Threshold, Validator, ValidatorIndex, ValidatorSet};
 
 use super::summary::StakeSummary;
 use super::{Plan, describe_invalid};
-use crate::report::list_uncovered_ranges;
 use crate::{RecoveryError, Report};
 
 /// How far the clocks of two operators may differ without making a report count as premature.

@@ -3,6 +3,10 @@
 //! A plan continues the highest generation in which some report has a block or a certificate. A
 //! generation that the nodes have only applied is skipped, so that a repeated attempt can include a
 //! disk that the first one lacked. The new generation has a higher number, and so replaces it.
+//!
+//! The operators' clocks order this recovery after any that the backups do not know. If the members
+//! of a frozen set do not take part, the second handoff after the recovery waits for its normal
+//! time.
 
 use handoff_types::{Generation, Lineage, VotingRecord};
 

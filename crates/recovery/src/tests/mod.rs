@@ -105,11 +105,13 @@ impl Fixture {
             target.encode_message(kind, &self.chain.ledger.get_view().build_vote_domains(lineage));
         let keys: Vec<_> = (0..signer_count).map(derive_keys).collect();
         let signatures: Vec<_> =
-            keys.iter().map(|it| it.expose_consensus_key().sign(&message)).collect();
+            keys.iter().map(|keys| keys.expose_consensus_key().sign(&message)).collect();
         let validators = &self.reports[0].state.validators;
-        let identities = keys.iter().map(|it| it.get_public_keys().identity_key);
+        let identities = keys.iter().map(|keys| keys.get_public_keys().identity_key);
         let votes = MultiSignature {
-            signers: identities.filter_map(|it| validators.find_identity(&it)).collect(),
+            signers: identities
+                .filter_map(|identity| validators.find_identity(&identity))
+                .collect(),
             signature: aggregate_signatures(&signatures).expect("there is a signature"),
         };
         Certificate { kind, quorum: QuorumCertificate { target, votes } }
@@ -139,7 +141,7 @@ impl Fixture {
 
     fn assert_refusal(&self, expected_text: &str) {
         let message = self.compute_plan().err().map(|error| error.to_string());
-        assert!(message.as_ref().is_some_and(|it| it.contains(expected_text)), "{message:?}");
+        assert!(message.as_ref().is_some_and(|text| text.contains(expected_text)), "{message:?}");
     }
 }
 

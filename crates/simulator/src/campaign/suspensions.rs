@@ -64,12 +64,12 @@ impl Campaign {
     /// Whether the faulty stake stays below 1/3 even if every inactive honest validator is suspended.
     fn is_budget_kept(&self) -> bool {
         let (simulation, model) = (&self.simulation, self.simulation.get_model());
-        let mut stakes = collect_stakes(model.pending_set.values());
+        let mut stakes = collect_stakes(model.staking.get_pending_members().values());
         for node in
             (0..simulation.get_node_count()).filter(|node| !simulation.nodes[*node].is_faulty())
         {
             let account = simulation.get_account(node);
-            if model.suspensions.inactive_epochs.contains_key(&account) {
+            if model.inactivity.inactive_epochs.contains_key(&account) {
                 stakes.remove(&account);
             }
         }
@@ -146,11 +146,14 @@ impl Campaign {
         let mut nodes: Vec<_> = (0..simulation.get_node_count()).collect();
         nodes.retain(|node| {
             !simulation.nodes[*node].is_removed
-                && model.suspensions.members.contains_key(&simulation.get_account(*node))
+                && model
+                    .staking
+                    .get_suspended_members()
+                    .contains_key(&simulation.get_account(*node))
         });
         let Some(node) = self.randomness.sample_item(&nodes) else { return Ok(()) };
-        let member = &model.suspensions.members[&simulation.get_account(node)];
-        let stakes = collect_stakes(model.pending_set.values().chain([member]));
+        let member = &model.staking.get_suspended_members()[&simulation.get_account(node)];
+        let stakes = collect_stakes(model.staking.get_pending_members().values().chain([member]));
         if !self.has_uncommitted_change() && simulation.is_within_budget(&stakes, &[]) {
             self.change =
                 Some((self.simulation.change_stake(StakeChange::Resume { node })?, stakes));

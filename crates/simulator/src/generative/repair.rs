@@ -113,7 +113,8 @@ impl Generator {
         message: &mut KeyMessage,
     ) -> Option<()> {
         let state = &simulation.get_status(self.node)?.view;
-        let (epoch, session) = (state.get_epoch(), state.phase.get_session()?);
+        let adversary = simulation.nodes[self.node].adversary.as_ref()?;
+        let (epoch, session) = (state.get_epoch(), adversary.find_session(state)?);
         let (signature, bytes) = match message {
             KeyMessage::Attestation { transcript_hash, signature, .. } => {
                 (signature, session.encode_attestation_message(transcript_hash))

@@ -96,22 +96,46 @@ fn a_joiner_that_missed_the_whole_dkg_signs_after_it_returns() -> Outcome {
     simulation.finish().map(drop)
 }
 
-#[test]
-fn the_dkg_does_not_wait_for_stopped_and_slow_dealers() -> Outcome {
+const STOPPED_DEALERS: [NodeIndex; 4] = [4, 5, 6, 7];
+
+/// Kills [`STOPPED_DEALERS`] after `wait_for_fault`, and returns how many of them had sent a dealing.
+fn hand_off_with_stopped_and_slow_dealers(
+    wait_for_fault: fn(&mut Simulation) -> Outcome,
+) -> Result<usize, Violation> {
     let mut simulation = start_network(8, vec![1; 30])?;
-    simulation.set_filter(|packet| match packet.content {
-        Content::Keys(_) if packet.sender < 4 => Verdict::Delay(INDEFINITELY),
-        _ => Verdict::Deliver,
+    let dealers = filter_with_state(&mut simulation, |dealers: &mut BTreeSet<_>, packet| {
+        dealers.extend(is_dealing(packet).then_some(packet.sender));
+        match packet.content {
+            Content::Keys(_) if packet.sender < 4 => Verdict::Delay(INDEFINITELY),
+            _ => Verdict::Deliver,
+        }
     });
-    wait_for_phase(&mut simulation, 0, Stage::Frozen)?;
-    simulation.inject_fault(&[4, 5, 6, 7], Fault::Kill, INDEFINITELY)?;
+    wait_for_fault(&mut simulation)?;
+    simulation.inject_fault(&STOPPED_DEALERS, Fault::Kill, INDEFINITELY)?;
     // Large enough to travel in shards.
     let ids = simulation.submit_transfers(9, 1000);
     simulation.run_until(5 * SECOND, |simulation| get_phase(simulation).0 == 1)?;
     let is_committed = |simulation: &Simulation| {
         ids.iter().all(|id| simulation.get_model().positions.contains_key(id))
     };
-    simulation.run_until(5 * SECOND, is_committed)
+    simulation.run_until(5 * SECOND, is_committed)?;
+    let dealers = dealers.take();
+    Ok(STOPPED_DEALERS.iter().filter(|node| dealers.contains(node)).count())
+}
+
+#[test]
+fn the_dkg_does_not_wait_for_stopped_and_slow_dealers() -> Outcome {
+    hand_off_with_stopped_and_slow_dealers(|simulation| {
+        wait_for_phase(simulation, 0, Stage::Frozen)
+    })
+    .map(drop)
+}
+
+#[test]
+fn the_dkg_does_not_wait_for_dealers_that_stop_before_they_deal() -> Outcome {
+    let dealer_count = hand_off_with_stopped_and_slow_dealers(wait_until_freeze_is_due)?;
+    assert_eq!(dealer_count, 0, "expected no dealing from the stopped dealers");
+    Ok(())
 }
 
 #[test]

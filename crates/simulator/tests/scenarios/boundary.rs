@@ -171,7 +171,6 @@ fn blocks_commit_after_the_only_relay_between_two_groups_has_left() {
 }
 
 #[test]
-#[should_panic(expected = "a handoff has removed the only relay, and no block commits")]
 fn blocks_commit_after_a_rolling_restart_if_the_only_relay_has_left() {
     assert_blocks_commit_after_relay_leaves(&[0, 1, 2, 3]);
 }

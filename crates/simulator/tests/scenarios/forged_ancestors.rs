@@ -46,7 +46,7 @@ fn get_wall_ms(simulation: &Simulation) -> u64 {
 
 #[derive(Default)]
 pub struct LeaderInbox {
-    is_engine_muted: bool,
+    is_engine_isolated: bool,
     last_header: Option<Header>,
     votes: Vec<(NodeIndex, Vote)>,
     pub forwarded: Payload,
@@ -78,9 +78,9 @@ impl ScriptedLeader {
                 if let Message::Proposal { proposal, .. } = message {
                     inbox.last_header = Some(proposal.header.clone());
                 }
-                return drop_if(inbox.is_engine_muted);
+                return drop_if(inbox.is_engine_isolated);
             }
-            if packet.recipient == BYZANTINE_NODE && inbox.is_engine_muted {
+            if packet.recipient == BYZANTINE_NODE && inbox.is_engine_isolated {
                 match message.clone() {
                     Message::Consensus(ConsensusMessage::Vote(vote)) => {
                         inbox.votes.push((packet.sender, vote))
@@ -102,7 +102,7 @@ impl ScriptedLeader {
             round.is_some_and(|round| round.get_index() == 1)
                 && get_phase(simulation).1 == Stage::Active
         })?;
-        inbox.borrow_mut().is_engine_muted = true;
+        inbox.borrow_mut().is_engine_isolated = true;
         let parent = inbox.borrow().last_header.clone().unwrap();
         Ok(Self { simulation, inbox, collectors: BTreeMap::new(), round: parent.round, parent })
     }
@@ -510,7 +510,7 @@ fn a_prepared_block_with_16_key_proofs_commits_after_a_restart_and_replays() -> 
     assert_eq!(count_committed(simulation, &ids), 0);
     for _ in 0..2 {
         simulation.inject_fault(&nodes, Fault::Kill, SECOND)?;
-        leader.inbox.borrow_mut().is_engine_muted = false;
+        leader.inbox.borrow_mut().is_engine_isolated = false;
         simulation.run_until(TIMEOUT, are_all_nodes_current)?;
         commit_transfers(simulation, HONEST_NODE, 1)?;
         assert_eq!(count_committed(simulation, &ids), ids.len());

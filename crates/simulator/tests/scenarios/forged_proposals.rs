@@ -1,7 +1,7 @@
 //! A leader alters one of its proposals, and no other validator votes for the result.
 //!
 //! Each test waits for a proposal with certain content, so none depends on the timing of a seed.
-//! It also runs a control, in which the proposal differs only by its timestamp and gets a vote.
+//! Each also runs a control, in which the proposal differs only by its timestamp and gets a vote.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

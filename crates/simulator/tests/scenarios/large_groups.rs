@@ -13,7 +13,14 @@ const MAX_HEALTHY_LATENCY: Duration = Duration::from_millis(270);
 
 /// Returns early in a term, with its routing.
 fn start_network(epoch_duration_ms: u64) -> Result<(Simulation, Routing), Violation> {
-    let mut config = Config::with_default_parameters(1, vec![1; VALIDATOR_COUNT]);
+    start_network_with_stakes(epoch_duration_ms, vec![1; VALIDATOR_COUNT])
+}
+
+fn start_network_with_stakes(
+    epoch_duration_ms: u64,
+    stakes: Vec<u64>,
+) -> Result<(Simulation, Routing), Violation> {
+    let mut config = Config::with_default_parameters(1, stakes);
     config.regions = Some("region,a,b\na,2,100\nb,100,2".parse().unwrap());
     config.chain.epoch_duration_ms = epoch_duration_ms;
     let mut simulation = start_configured_network(config)?;
@@ -105,6 +112,63 @@ fn two_paused_gateways_and_a_paused_pair_in_each_region_cost_little_and_are_repl
     simulation.run_for(SECOND / 2)?;
     simulation.finish_probes(MAX_HEALTHY_LATENCY + Duration::from_millis(60))?;
     assert_eq!(count_leader_changes(&simulation, nodes[0]), initial_count);
+    Ok(())
+}
+
+#[test]
+fn running_aggregators_keep_their_roles_if_two_members_with_most_of_the_group_s_stake_pause()
+-> Outcome {
+    // The two hold 16 of their region's 28, and the other region holds 28.
+    let paused_nodes = [0, 2];
+    let get_stake = |node| if paused_nodes.contains(&node) { 8 } else { 1 + node as u64 % 2 };
+    let (mut simulation, routing) =
+        start_network_with_stakes(3_600_000, (0..VALIDATOR_COUNT).map(get_stake).collect())?;
+    let mut expected_nodes = select_nodes(&simulation, &routing, |group| group.aggregators.clone());
+    expected_nodes.retain(|node| !paused_nodes.contains(node));
+    simulation.start_probes(&list_other_nodes(&simulation, &paused_nodes), PROBE_INTERVAL);
+    let routing = filter_with_state(&mut simulation, |routing: &mut Routing, packet| {
+        record_routing(routing, packet);
+        Verdict::Deliver
+    });
+    simulation.inject_fault(&paused_nodes, Fault::Pause, INDEFINITELY)?;
+    for _ in 0..6 {
+        simulation.run_for(SECOND / 4)?;
+        let nodes = select_nodes(&simulation, &routing.take(), |group| group.aggregators.clone());
+        assert!(
+            expected_nodes.iter().all(|node| nodes.contains(node)),
+            "the aggregators are {nodes:?}, expected at least {expected_nodes:?}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_and_its_standbys_give_up_their_roles_once_they_leave_the_set() -> Outcome {
+    let (mut simulation, routing) = start_network(3_600_000)?;
+    let list_proposers = |simulation: &Simulation, routing: &Routing| {
+        let standbys = routing.standbys.iter().flat_map(|index| simulation.find_node(*index));
+        Vec::from_iter(standbys.chain(simulation.find_leader()))
+    };
+    let leavers = list_proposers(&simulation, &routing);
+    let get_timeout_count =
+        |simulation: &Simulation| simulation.get_status(0).unwrap().timeout_count;
+    let initial_count = get_timeout_count(&simulation);
+    simulation.start_probes(&list_nodes(&simulation), PROBE_INTERVAL);
+    for &node in &leavers {
+        simulation.change_stake(StakeChange::Leave { node })?;
+    }
+    let routing = filter_with_state(&mut simulation, |routing: &mut Routing, packet| {
+        record_routing(routing, packet);
+        Verdict::Deliver
+    });
+    simulation.run_for(2 * SECOND)?;
+    let proposers = list_proposers(&simulation, &routing.take());
+    assert!(
+        proposers.len() == 3 && proposers.iter().all(|node| !leavers.contains(node)),
+        "the proposers are {proposers:?}, and {leavers:?} leave"
+    );
+    simulation.finish_probes(MAX_HEALTHY_LATENCY + Duration::from_millis(60))?;
+    assert_eq!(get_timeout_count(&simulation), initial_count);
     Ok(())
 }
 

@@ -20,8 +20,10 @@ fn start_byzantine_term(seed: u64, epoch_duration_ms: u64) -> Result<Simulation,
     let mut config = Config::with_default_parameters(seed, vec![4, 32, 32, 32]);
     config.chain.epoch_duration_ms = epoch_duration_ms;
     let mut simulation = start_configured_network(config)?;
-    simulation.run_until(3600 * SECOND, |it| it.find_leader() != Some(BYZANTINE_NODE))?;
-    simulation.run_until(3600 * SECOND, |it| it.find_leader() == Some(BYZANTINE_NODE))?;
+    simulation
+        .run_until(3600 * SECOND, |simulation| simulation.find_leader() != Some(BYZANTINE_NODE))?;
+    simulation
+        .run_until(3600 * SECOND, |simulation| simulation.find_leader() == Some(BYZANTINE_NODE))?;
     Ok(simulation)
 }
 
@@ -78,7 +80,7 @@ fn a_term_ends_within_its_time_limit_although_each_epoch_is_shorter() -> Outcome
         simulation.run_until(12 * SECOND, |_| *handover_count.borrow() > 0)?;
         simulation.run_for(SECOND / 10)?;
         handover_count.take();
-        if simulation.find_leader().is_some_and(|it| Some(it) != leader) {
+        if simulation.find_leader().is_some_and(|current| Some(current) != leader) {
             return Ok(());
         }
     }
@@ -196,9 +198,9 @@ fn a_stake_that_is_chosen_against_public_seeds_buys_no_extra_terms() -> Outcome 
 /// Returns the largest difference between the chain's time and the true time during `duration`.
 fn measure_time_error(simulation: &mut Simulation, duration: Duration) -> Result<u64, Violation> {
     let mut max_error_ms = 0;
-    simulation.run_while(duration, |it| {
-        let true_time_ms = GENESIS_TIME_MS + it.get_time().as_millis() as u64;
-        max_error_ms = max_error_ms.max(true_time_ms.abs_diff(it.get_model().timestamp_ms));
+    simulation.run_while(duration, |simulation| {
+        let true_time_ms = GENESIS_TIME_MS + simulation.get_time().as_millis() as u64;
+        max_error_ms = max_error_ms.max(true_time_ms.abs_diff(simulation.get_model().timestamp_ms));
         true
     })?;
     Ok(max_error_ms)
@@ -295,7 +297,7 @@ fn a_validator_reports_a_slow_disk_although_none_of_its_votes_completes() -> Out
 }
 
 /// Node 3 is down, so the quorum needs node 1, whose syncs now take 1.5 s on average.
-fn start_quorum_with_slow_disk(seed: u64) -> Result<Simulation, Violation> {
+pub fn start_quorum_with_slow_disk(seed: u64) -> Result<Simulation, Violation> {
     let mut simulation = start_default_network(seed, vec![1; 4])?;
     let slow_disk = Fault::SlowActor { actor_id: ActorId::Journal, max_delay: 3 * SECOND };
     simulation.inject_fault(&[1], slow_disk, INDEFINITELY)?;
@@ -304,8 +306,7 @@ fn start_quorum_with_slow_disk(seed: u64) -> Result<Simulation, Violation> {
 }
 
 #[test]
-#[should_panic(expected = "a slow disk delays reads beyond the API's barrier timeout of 3 s")]
-fn reads_are_answered_if_the_quorum_needs_a_validator_with_a_slow_disk() {
+fn reads_complete_if_the_quorum_needs_a_validator_with_a_slow_disk() {
     let mut simulation = start_quorum_with_slow_disk(1).unwrap();
     simulation.run_for(30 * SECOND).unwrap();
     let summary = simulation.check_latency(&[0, 2], 30 * SECOND, 60 * SECOND).unwrap();
@@ -429,17 +430,17 @@ fn validators_with_hung_disks_say_that_they_cannot_sign_although_the_chain_has_s
     let hung_disk = Fault::SlowActor { actor_id: ActorId::Journal, max_delay: INDEFINITELY };
     simulation.inject_fault(&[2, 3], hung_disk, INDEFINITELY)?;
     simulation.run_for(7 * SECOND)?;
-    let answers = filter_with_state(&mut simulation, |answers: &mut Vec<_>, packet| {
+    let pongs = filter_with_state(&mut simulation, |pongs: &mut Vec<_>, packet| {
         if let Some(ConsensusMessage::Pong { can_sign, .. }) =
             packet.content.get_consensus_message()
         {
-            answers.push((packet.sender, *can_sign));
+            pongs.push((packet.sender, *can_sign));
         }
         Verdict::Deliver
     });
     simulation.run_for(5 * SECOND)?;
-    let answers = std::collections::BTreeSet::from_iter(answers.take());
-    assert_eq!(Vec::from_iter(answers), [(0, true), (1, true), (2, false), (3, false)]);
+    let pongs = std::collections::BTreeSet::from_iter(pongs.take());
+    assert_eq!(Vec::from_iter(pongs), [(0, true), (1, true), (2, false), (3, false)]);
     Ok(())
 }
 

@@ -234,7 +234,12 @@ fn transfers_commit_through_a_relay_that_is_slower_than_the_traffic() {
 }
 
 #[test]
-#[should_panic(expected = "transfers have not committed through the slow relay")]
 fn transfers_commit_through_a_relay_of_150_messages_a_second() {
     assert_transfers_commit_through_relay(150);
+}
+
+#[test]
+#[should_panic(expected = "have not committed through the slow relay")]
+fn transfers_commit_through_a_relay_of_80_messages_a_second() {
+    assert_transfers_commit_through_relay(80);
 }

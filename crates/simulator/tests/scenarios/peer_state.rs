@@ -89,12 +89,18 @@ fn unstaked_peers_cannot_displace_the_localities_of_validators() -> Outcome {
 
 /// One node learns of the switch after the next epoch's first proposals. Returns how many blocks
 /// it then has to fetch.
-fn count_fetches_after_late_switch(is_flooded: bool) -> Result<usize, Violation> {
+fn count_fetches_after_late_switch(
+    is_flooded: bool,
+    should_block_dkg: bool,
+) -> Result<usize, Violation> {
     let mut config = Config::with_default_parameters(3, vec![1; 7]);
     config.chain.epoch_duration_ms = 1000;
     // Links in a region keep their order, so no proposal overtakes its parent.
     config.regions = Some("region,a\na,10".parse().unwrap());
     let mut simulation = start_configured_network(config)?;
+    if should_block_dkg {
+        simulation.set_filter(|packet| drop_if(crate::is_dealing(packet)));
+    }
     wait_for_phase(&mut simulation, 0, Stage::Frozen)?;
     let leader = simulation.find_leader().unwrap();
     let [victim, first_flooder, second_flooder] = [1, 2, 3].map(|offset| (leader + offset) % 7);
@@ -107,6 +113,9 @@ fn count_fetches_after_late_switch(is_flooded: bool) -> Result<usize, Violation>
     }
     simulation.set_filter(|packet| drop_if(crate::is_dealing(packet)));
     simulation.run_for(SECOND / 5)?;
+    if should_block_dkg {
+        assert_eq!(crate::get_phase(&simulation), (0, Stage::Frozen));
+    }
     let count = filter_with_state(&mut simulation, move |count: &mut usize, packet| {
         let Content::Consensus(message) = packet.content else { return Verdict::Deliver };
         *count +=
@@ -123,8 +132,16 @@ fn count_fetches_after_late_switch(is_flooded: bool) -> Result<usize, Violation>
 
 #[test]
 fn two_validators_cannot_fill_the_buffer_of_early_messages() -> Outcome {
-    assert_eq!(count_fetches_after_late_switch(false)?, 0);
-    assert_eq!(count_fetches_after_late_switch(true)?, 0);
+    assert_eq!(count_fetches_after_late_switch(false, false)?, 0);
+    assert_eq!(count_fetches_after_late_switch(true, false)?, 0);
+    Ok(())
+}
+
+/// The dealings are dropped from the start, so the switch follows the flood.
+#[test]
+fn two_validators_cannot_fill_the_buffer_of_early_messages_during_a_blocked_dkg() -> Outcome {
+    assert_eq!(count_fetches_after_late_switch(false, true)?, 0);
+    assert_eq!(count_fetches_after_late_switch(true, true)?, 0);
     Ok(())
 }
 

@@ -173,7 +173,7 @@ fn an_empty_disk_waits_for_its_nonce_despite_a_confirmation() -> Outcome {
     let mut simulation = start_settled_network(4)?;
     simulation.set_confirmation_policy(ConfirmationPolicy::EveryStart);
     let node = get_follower(&simulation);
-    // Its own signature in a recent certificate would also reveal the loss to the node.
+    // The node's own signature in a recent certificate would also reveal the loss to it.
     simulation
         .set_filter(move |packet| drop_if(packet.sender == node && find_votes(packet).is_some()));
     simulation.run_for(SECOND)?;

@@ -199,10 +199,10 @@ fn a_node_whose_nonce_committed_in_the_tail_is_not_current_before_its_next_nonce
     });
     wait_for_phase(&mut simulation, 0, Stage::KeyCommitted)?;
     // Without votes, the leader proposes the switch and then the tail, which takes the nonce.
-    for (muted_node, duration_ms) in [(Some(node), 60), (None, 1000)] {
+    for (isolated_node, duration_ms) in [(Some(node), 60), (None, 1000)] {
         simulation.set_filter(move |packet| {
             let is_vote = matches!(packet.content, Content::Consensus(Message::Consensus(_)));
-            drop_if(is_vote || Some(packet.sender) == muted_node)
+            drop_if(is_vote || Some(packet.sender) == isolated_node)
         });
         simulation.run_for(Duration::from_millis(duration_ms))?;
     }

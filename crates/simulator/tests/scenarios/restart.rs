@@ -54,6 +54,23 @@ fn a_dealer_that_returns_two_epochs_later_deals_only_in_the_current_session() ->
     let mut simulation = start_network(4, vec![1; 4])?;
     wait_for_phase(&mut simulation, 0, Stage::Frozen)?;
     simulation.run_for(Duration::from_millis(20))?;
+    restart_dealer_two_epochs_later(simulation)
+}
+
+#[test]
+fn a_dealer_that_stops_before_it_deals_returns_two_epochs_later() -> Outcome {
+    let mut simulation = start_network(4, vec![1; 4])?;
+    let dealers = filter_with_state(&mut simulation, |dealers: &mut BTreeSet<_>, packet| {
+        dealers.extend(is_dealing(packet).then_some(packet.sender));
+        Verdict::Deliver
+    });
+    simulation.run_until(TIMEOUT, |_| !dealers.borrow().is_empty())?;
+    assert!(!dealers.borrow().contains(&1), "expected the first dealing from another node than 1");
+    restart_dealer_two_epochs_later(simulation)
+}
+
+/// Kills node 1, and restarts it in the DKG of epoch 2.
+fn restart_dealer_two_epochs_later(mut simulation: Simulation) -> Outcome {
     simulation.inject_fault(&[1], Fault::Kill, INDEFINITELY)?;
     wait_for_phase(&mut simulation, 2, Stage::Active)?;
     // Without node 2, the threshold requires the dealing of node 1.

@@ -75,7 +75,7 @@ fn a_chain_without_a_quorum_is_reported_as_not_live() -> Outcome {
 }
 
 #[test]
-#[ignore = "takes minutes and 5 GB: see docs/protocol/testing.md"]
+#[ignore = "takes minutes and 5 GB: see crates/simulator/README.md"]
 fn a_thousand_validators_hand_off_while_a_tenth_of_them_stop() -> Outcome {
     #[cfg(feature = "memoize")]
     handoff_crypto::enable_memoization();

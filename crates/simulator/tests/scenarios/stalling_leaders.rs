@@ -366,7 +366,6 @@ fn a_leader_that_pads_blocks_in_five_regions_leaves_the_p99_under_2_s() {
 }
 
 #[test]
-#[should_panic(expected = "padding delays transfers by more than 2 s")]
 fn a_leader_that_pads_a_block_every_750_ms_leaves_the_p99_under_2_s() {
     assert_p99_with_padding(3 * SECOND / 4);
 }

@@ -28,7 +28,7 @@ fn the_chain_keeps_handing_off_while_40_percent_of_stake_dies() -> Outcome {
             simulation.run_until(2 * TIMEOUT, |simulation| !is_member(simulation, node))?;
         }
         simulation.finish()?;
-        assert_eq!(simulation.get_model().suspensions.members.len(), 4);
+        assert_eq!(simulation.get_model().staking.get_suspended_members().len(), 4);
     }
     Ok(())
 }

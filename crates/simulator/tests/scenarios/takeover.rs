@@ -196,6 +196,40 @@ fn a_slow_leader_resigns_unless_its_peers_are_slow_too() -> Outcome {
     Ok(())
 }
 
+/// Each proposal waits 10 ms longer than the previous one, as in a full link. Pings do not wait.
+#[test]
+fn a_leader_whose_blocks_queue_up_resigns_and_declines_the_next_term() -> Outcome {
+    const SLOW_NODE: NodeIndex = 0;
+    // The slow node is the first candidate of about every third term.
+    let mut config = Config::with_default_parameters(7, vec![3, 1, 1, 1, 1, 1, 1, 1]);
+    config.chain.leader_term_rounds = 100;
+    config.regions = Some("region,a,b\na,2,60\nb,60,2".parse().unwrap());
+    let mut simulation = start_configured_network(config)?;
+    let is_leading = |simulation: &Simulation| simulation.find_leader() == Some(SLOW_NODE);
+    simulation.run_for(3 * SECOND)?;
+    simulation.start_probes(&Vec::from_iter(1..8), Duration::from_millis(5));
+    simulation.run_until(TIMEOUT, |simulation| !is_leading(simulation))?;
+    simulation.run_until(TIMEOUT, is_leading)?;
+    let (takeover_count, timeout_count) = count_changes(&simulation, 1);
+    let index = (0..8).find(|index| simulation.find_node(*index) == Some(SLOW_NODE)).unwrap();
+    filter_with_state(&mut simulation, move |rounds: &mut BTreeSet<_>, packet| {
+        match packet.content {
+            Content::Consensus(
+                Message::Proposal { proposal, .. } | Message::SignedProposal { proposal, .. },
+            ) if packet.sender == SLOW_NODE && proposal.header.proposer == index => {
+                rounds.insert(proposal.header.round);
+                Verdict::Delay(Duration::from_millis(10) * rounds.len() as u32)
+            }
+            _ => Verdict::Deliver,
+        }
+    });
+    simulation.run_for(2 * SECOND)?;
+    let has_never_led = simulation.run_while(9 * SECOND, |simulation| !is_leading(simulation))?;
+    assert!(has_never_led, "the slow node leads at {:?}", simulation.get_time());
+    assert_eq!(count_changes(&simulation, 1), (takeover_count + 1, timeout_count));
+    simulation.finish_probes(MAX_LATENCY).map(drop)
+}
+
 #[test]
 fn the_preferred_leaders_in_the_best_location_lead_most_of_the_time() -> Outcome {
     let mut config = Config::with_default_parameters(6, vec![1; 10]);

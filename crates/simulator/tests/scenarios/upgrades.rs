@@ -216,7 +216,7 @@ fn an_outdated_node_learns_the_version_after_a_restart_and_from_a_snapshot() -> 
     simulation.finish().map(drop)
 }
 
-/// The liar's announcement and confirmation activate the version, and leave it no quorum.
+/// The Byzantine node's announcement and confirmation activate the version, and leave it no quorum.
 #[test]
 fn a_chain_that_false_support_has_stopped_resumes_once_enough_validators_upgrade() -> Outcome {
     let mut simulation = start_mixed_network(9, 6, 5)?;

@@ -12,10 +12,11 @@ use std::sync::Arc;
 use super::{Disk, DiskFile, MemoryDisk};
 use crate::error::WithPath;
 use crate::journal::segment;
+use crate::volume::PAGE_BYTES;
 use crate::{StorageError, conflict, snapshots};
 
 pub struct FrozenDisk {
-    /// The files that are only appended to. An open file outlives its pruning.
+    /// The files in which only the final zeros change. An open file outlives its pruning.
     open_files: BTreeMap<String, Arc<FrozenFile>>,
     /// Copies of the small files, and the files that are created.
     memory: MemoryDisk,
@@ -24,6 +25,27 @@ pub struct FrozenDisk {
 struct FrozenFile {
     file: File,
     length: u64,
+    /// The bytes from this offset on were zeros. A running node may have overwritten them since.
+    padding_offset: u64,
+}
+
+impl FrozenFile {
+    fn open(path: &Path) -> io::Result<Self> {
+        let file = File::open(path)?;
+        let length = file.metadata()?.len();
+        // The node writes in ascending order, so every write before a nonzero byte is complete.
+        let (mut padding_offset, mut page) = (length, [0; PAGE_BYTES as usize]);
+        while padding_offset > 0 {
+            let start = padding_offset.saturating_sub(PAGE_BYTES);
+            let bytes = &mut page[..(padding_offset - start) as usize];
+            file.read_exact_at(bytes, start)?;
+            padding_offset = start + segment::count_unpadded_bytes(bytes) as u64;
+            if padding_offset > start {
+                break;
+            }
+        }
+        Ok(Self { file, length, padding_offset })
+    }
 }
 
 fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
@@ -66,8 +88,7 @@ impl FrozenDisk {
     fn open_files(&mut self, root: &Path, directory: &str, extension: &str) -> io::Result<()> {
         for path in list_paths(root, directory)? {
             if Path::new(&path).extension() == Some(extension.as_ref()) {
-                let file = File::open(root.join(&path))?;
-                let file = FrozenFile { length: file.metadata()?.len(), file };
+                let file = FrozenFile::open(&root.join(&path))?;
                 self.open_files.insert(path, Arc::new(file));
             }
         }
@@ -128,10 +149,13 @@ impl DiskFile for FrozenFile {
     }
 
     fn read_exact_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        match offset + bytes.len() as u64 <= self.length {
-            true => self.file.read_exact_at(bytes, offset),
-            false => Err(io::ErrorKind::UnexpectedEof.into()),
+        if offset + bytes.len() as u64 > self.length {
+            return Err(io::ErrorKind::UnexpectedEof.into());
         }
+        let unpadded_length = self.padding_offset.saturating_sub(offset).min(bytes.len() as u64);
+        let (unpadded, padding) = bytes.split_at_mut(unpadded_length as usize);
+        padding.fill(0);
+        self.file.read_exact_at(unpadded, offset)
     }
 
     fn write_all_at(&self, _offset: u64, _bytes: &[u8]) -> io::Result<()> {

@@ -1,21 +1,13 @@
 //! The header of an entries file, and the frame of one entry: `id key: u32 ‖ entry`.
 //!
-//! An entry is in its canonical encoding, which begins with its position, or in a *short form*, which
-//! saves about 40 bytes of a successful transfer:
-//!
-//! `!(position as u8) ‖ sender ‖ recipient ‖ signature ‖ nonce ‖ epoch ‖ timestamp ‖ lifetime ‖ amount ‖ reference`
-//!
-//! The four numbers after the nonce are LEB128, and the reference ends with the frame. The first byte
-//! tells the two forms apart, so a read does not depend on the header.
+//! An entry is in its canonical encoding, or in the short form of [`LogEntry::encode_short_into`]. The
+//! first byte tells the two apart, so a read does not depend on the header.
 
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_types::merkle::{Frontier, hash_leaf};
-use handoff_types::{
-    Action, Amount, Epoch, Hash, LogEntry, Outcome, Position, Transaction, TransactionBody, decode,
-    encode_into,
-};
+use handoff_types::{Hash, LogEntry, Position, encode_into};
 
 use crate::frame::{FRAME_OVERHEAD, Format, append_frame, parse_frame};
 
@@ -77,48 +69,15 @@ impl BorshDeserialize for EntriesHeader {
     }
 }
 
-fn append_number(bytes: &mut Vec<u8>, mut number: u128) {
-    while number >= 0x80 {
-        bytes.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    bytes.push(number as u8);
-}
-
-fn take_number<T: TryFrom<u128>>(bytes: &mut &[u8]) -> Option<T> {
-    let length = bytes.iter().position(|byte| *byte < 0x80)? + 1;
-    let digits = bytes.split_off(..length)?.iter();
-    digits.rfold(0, |number: u128, byte| number << 7 | u128::from(byte & 0x7f)).try_into().ok()
-}
-
 impl EntryEncoding {
     /// Appends the frame of `entry`, and returns its length.
     pub fn append_entry(self, bytes: &mut Vec<u8>, id_key: u32, entry: &LogEntry) -> usize {
-        let (offset, Transaction { body, signature }) = (bytes.len(), &entry.transaction);
+        let offset = bytes.len();
         append_frame(bytes, entry.position.0 as u32, |bytes| {
-            match (self, &body.action, &entry.outcome) {
-                (
-                    Self::Short,
-                    Action::Transfer { recipient, amount, reference },
-                    Outcome::Transferred,
-                ) => {
-                    let marker = !(entry.position.0 as u8);
-                    encode_into(
-                        &(id_key, marker, &body.sender, recipient, signature, body.nonce),
-                        bytes,
-                    );
-                    let lifetime_ms = body.expires_at_ms.wrapping_sub(entry.timestamp_ms);
-                    for number in [
-                        entry.epoch.0.into(),
-                        entry.timestamp_ms.into(),
-                        lifetime_ms.into(),
-                        amount.0,
-                    ] {
-                        append_number(bytes, number);
-                    }
-                    bytes.extend_from_slice(reference.as_bytes());
-                }
-                _ => encode_into(&(id_key, entry), bytes),
+            encode_into(&id_key, bytes);
+            match self {
+                Self::Canonical => encode_into(entry, bytes),
+                Self::Short => entry.encode_short_into(bytes),
             }
         });
         bytes.len() - offset
@@ -151,19 +110,7 @@ impl<'a> EntryFrame<'a> {
     }
 
     pub fn decode_entry(&self) -> Option<LogEntry> {
-        let Some(mut bytes) = self.entry.strip_prefix(&[!(self.position as u8)]) else {
-            return decode(self.entry).ok();
-        };
-        let (sender, recipient, signature, nonce) =
-            BorshDeserialize::deserialize(&mut bytes).ok()?;
-        let (epoch, timestamp_ms) = (Epoch(take_number(&mut bytes)?), take_number(&mut bytes)?);
-        let expires_at_ms = u64::wrapping_add(timestamp_ms, take_number(&mut bytes)?);
-        let amount = Amount(take_number(&mut bytes)?);
-        let reference = str::from_utf8(bytes).ok()?.to_owned();
-        let action = Action::Transfer { recipient, amount, reference };
-        let body = TransactionBody { sender, nonce, expires_at_ms, action };
-        let (position, transaction) = (Position(self.position), Transaction { body, signature });
-        Some(LogEntry { position, epoch, timestamp_ms, transaction, outcome: Outcome::Transferred })
+        LogEntry::decode_short(self.entry, Position(self.position))
     }
 
     pub fn compute_leaf_hash(&self) -> Option<Hash> {
@@ -176,7 +123,10 @@ impl<'a> EntryFrame<'a> {
 
 #[cfg(test)]
 mod tests {
-    use handoff_types::{Nonce, PublicKey, Randomness, Rejection, get_encoded_size};
+    use handoff_types::{
+        Action, Amount, Epoch, Nonce, Outcome, PublicKey, Randomness, Rejection, Transaction,
+        TransactionBody, decode, get_encoded_size,
+    };
 
     use super::*;
 

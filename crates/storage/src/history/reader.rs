@@ -9,7 +9,9 @@ use handoff_types::{ChainId, Hash, LogEntry, Position, TransactionId, get_encode
 use super::entry_frame::EntryFrame;
 use super::page::{LogPage, list_siblings};
 use super::root_file::{self, NodeId, SUBTREE_LEVEL};
-use super::segment::{GROUP_LEVEL, Group, GroupError, Segment, get_entries_path, get_id_key};
+use super::segment::{
+    GROUP_LEVEL, Group, GroupError, GroupLocations, Segment, get_entries_path, get_id_key,
+};
 use super::segment_map::SegmentMap;
 use crate::volume::Volume;
 use crate::{ReadError, StorageError};
@@ -127,13 +129,14 @@ pub struct Reader<'a> {
     volume: &'a Volume,
     state: &'a State,
     last_group: Option<Group>,
+    group_locations: Option<GroupLocations>,
     /// The cause of the last error, if that was corruption.
     pub damage: Option<Damage>,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(volume: &'a Volume, state: &'a State) -> Self {
-        Self { volume, state, last_group: None, damage: None }
+        Self { volume, state, last_group: None, group_locations: None, damage: None }
     }
 
     pub fn get_state(&self) -> &'a State {
@@ -176,7 +179,8 @@ impl<'a> Reader<'a> {
                 let segment = self.state.find_segment(position);
                 let segment = segment.ok_or_else(|| self.explain_absence(position))?;
                 let group =
-                    self.record_damage(segment, segment.read_group(self.volume, position))?;
+                    segment.read_next_group(self.volume, position, &mut self.group_locations);
+                let group = self.record_damage(segment, group)?;
                 group.map_err(|_| {
                     self.damage =
                         Some(Damage::Group(segment.summary.get_group_positions(position)));
@@ -279,15 +283,23 @@ impl<'a> Reader<'a> {
         entries.map_or_else(|| self.read_entries(positions.iter().copied(), usize::MAX), Ok)
     }
 
-    /// Returns the root of the `2^level` leaves before position `end`.
-    pub fn read_node(&mut self, level: u32, end: u64) -> Result<Hash, ReadError> {
+    /// Like [`Reader::read_node`], but returns `None` unless the index of a segment has that node.
+    pub fn find_indexed_node(&mut self, level: u32, end: u64) -> Result<Option<Hash>, ReadError> {
         // A node is stored by the segment that completed it, or as a peak by a later segment.
         let next = self.state.segments.iter_from(end).next();
         for segment in self.state.find_segment(end - 1).into_iter().chain(next) {
             let node = segment.find_node(self.volume, level, end);
             if let Some(node) = self.record_damage(segment, node)? {
-                return Ok(node);
+                return Ok(Some(node));
             }
+        }
+        Ok(None)
+    }
+
+    /// Returns the root of the `2^level` leaves before position `end`.
+    pub fn read_node(&mut self, level: u32, end: u64) -> Result<Hash, ReadError> {
+        if let Some(node) = self.find_indexed_node(level, end)? {
+            return Ok(node);
         }
         match level {
             0 => self.read_leaf_hash(end - 1),

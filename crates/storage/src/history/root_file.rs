@@ -81,19 +81,28 @@ pub fn read_node(volume: &Volume, id: NodeId) -> Result<Option<Hash>, StorageErr
     }
 }
 
-/// Lists the absent nodes among those that the subtrees with `indices` complete.
-pub fn list_absent_nodes(
+/// Returns the nodes that the subtrees with `indices` complete, each with its hash unless it is absent.
+pub fn read_nodes(
     volume: &Volume,
     indices: Range<u64>,
-) -> Result<Vec<NodeId>, StorageError> {
+) -> Result<Vec<(NodeId, Option<Hash>)>, StorageError> {
     let [start, end] = [indices.start, indices.end].map(|index| get_offset(count_slots(index)));
     let bytes = match volume.find_file(PATH)? {
         Some(file) => read_slots(&file, start..end)?,
         None => Vec::new(),
     };
     let mut slots = bytes.chunks(SLOT_BYTES);
-    let is_absent = |id: &NodeId| slots.next().and_then(|slot| id.parse_slot(slot)).is_none();
-    Ok(iter_completed_nodes(indices).filter(is_absent).collect())
+    let parse_node = |id: NodeId| (id, slots.next().and_then(|slot| id.parse_slot(slot)));
+    Ok(iter_completed_nodes(indices).map(parse_node).collect())
+}
+
+/// Lists the absent nodes among those that the subtrees with `indices` complete.
+pub fn list_absent_nodes(
+    volume: &Volume,
+    indices: Range<u64>,
+) -> Result<Vec<NodeId>, StorageError> {
+    let nodes = read_nodes(volume, indices)?.into_iter();
+    Ok(nodes.filter_map(|(id, node)| node.is_none().then_some(id)).collect())
 }
 
 /// Reads the part of `range` that `file` has. An unreadable page yields zeros.

@@ -2,11 +2,12 @@
 //!
 //! Each step does a bounded amount of I/O. What it finds appears in [`History::list_gaps`].
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use super::History;
 use super::index::{get_backup_path, get_index_path, read_verified_index};
-use super::segment::{Segment, get_group_end};
+use super::segment::{GROUP_LEVEL, Segment, get_group_end};
 use crate::frame::Format;
 use crate::{ReadError, StorageError};
 
@@ -16,6 +17,8 @@ const SEGMENTS_PER_STEP: usize = 64;
 const CATALOGED_SEGMENTS_PER_STEP: usize = 128;
 /// The number of groups whose checksums one step verifies: about 4 MiB of transfers.
 const GROUPS_PER_STEP: usize = 320;
+/// The number of groups that are read under one lock, for which an append waits.
+const GROUPS_PER_QUERY: usize = 16;
 /// The number of steps that verify no checksum after each complete cycle.
 const PAUSE_STEP_COUNT: usize = 600;
 /// The number of steps after which whatever failed to read is read again.
@@ -85,16 +88,30 @@ impl History {
         for present in self.list_present() {
             let mut position = present.start.max(positions.start);
             while position < present.end.min(positions.end) {
-                self.verify_group(position)?;
-                let next_start = self.0.state.read().find_next_start(position);
-                position = get_group_end(position).min(next_start);
+                position = self.verify_groups(position..present.end.min(positions.end))?;
             }
         }
         Ok(())
     }
 
-    fn verify_group(&self, position: u64) -> Result<(), StorageError> {
-        ignore_gap(self.run_query(|reader| reader.read_entry(position).map(drop)))
+    /// Verifies at least the first group of the nonempty `positions`, and returns where to continue. It
+    /// stops after [`GROUPS_PER_QUERY`], at the end of the segment, or after a damaged group.
+    fn verify_groups(&self, positions: Range<u64>) -> Result<u64, StorageError> {
+        let next_position = Cell::new(positions.start);
+        ignore_gap(self.run_query(|reader| {
+            let next_start = reader.get_state().find_next_start(positions.start);
+            let mut position = positions.start;
+            for _ in 0..GROUPS_PER_QUERY {
+                next_position.set(get_group_end(position).min(next_start));
+                reader.read_entry(position)?;
+                position = next_position.get();
+                if position >= positions.end.min(next_start) {
+                    break;
+                }
+            }
+            Ok(())
+        }))?;
+        Ok(next_position.get())
     }
 
     /// Verifies and repairs the index and the backup of the segment with `position`, if it is sealed.
@@ -193,7 +210,8 @@ impl Scrubber {
     }
 
     fn verify_checksums(&mut self) -> Result<(), StorageError> {
-        for _ in 0..GROUPS_PER_STEP {
+        let mut group_count = 0;
+        while group_count < GROUPS_PER_STEP as u64 {
             let positions =
                 self.history.0.state.read().find_stored_positions(self.checksum_position);
             let Some(positions) = positions else {
@@ -203,8 +221,11 @@ impl Scrubber {
                 }
                 break;
             };
-            self.history.verify_group(positions.start)?;
-            self.checksum_position = get_group_end(positions.start).min(positions.end);
+            let max_length = (GROUPS_PER_STEP as u64 - group_count - 1) << GROUP_LEVEL;
+            let end = positions.end.min(get_group_end(positions.start + max_length));
+            self.checksum_position = self.history.verify_groups(positions.start..end)?.min(end);
+            group_count += ((self.checksum_position - 1) >> GROUP_LEVEL) + 1
+                - (positions.start >> GROUP_LEVEL);
             if self.checksum_position == positions.end {
                 self.history.verify_index(positions.start)?;
             }

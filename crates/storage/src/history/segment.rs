@@ -25,6 +25,8 @@ pub const ENTRIES_EXTENSION: &str = "entries";
 /// A partial read of a group includes this many further entries, since their sizes vary.
 const PREFIX_MARGIN_ENTRIES: u64 = 2;
 pub const GROUP_LEVEL: u32 = 6;
+/// Their offsets take a quarter of a page of the index.
+const LOCATED_GROUP_COUNT: u64 = 64;
 
 pub fn get_entries_path(volume: &Volume, start: u64) -> String {
     get_segment_path(volume, (start, ENTRIES_EXTENSION))
@@ -352,6 +354,54 @@ impl Segment {
         position: u64,
     ) -> Result<Result<Group, GroupError>, StorageError> {
         let (file, range) = self.locate_group(volume, position)?;
+        self.read_located_group(&file, range, position)
+    }
+
+    /// Like [`Segment::read_group`], and reuses `locations` or replaces them. It spares each later
+    /// group of a sealed segment two opens and the reads of the index.
+    pub fn read_next_group(
+        &self,
+        volume: &Volume,
+        position: u64,
+        locations: &mut Option<GroupLocations>,
+    ) -> Result<Result<Group, GroupError>, StorageError> {
+        if self.open.is_some() {
+            return self.read_group(volume, position);
+        }
+        let locations = match locations.take() {
+            Some(known) if known.positions.contains(&position) => locations.insert(known),
+            _ => locations.insert(self.locate_groups(volume, position)?),
+        };
+        let index =
+            ((position >> GROUP_LEVEL) - (locations.positions.start >> GROUP_LEVEL)) as usize;
+        let range = locations.offsets[index]..locations.offsets[index + 1];
+        self.read_located_group(&locations.file, range, position)
+    }
+
+    /// Locates up to [`LOCATED_GROUP_COUNT`] groups of a sealed segment from the one with `position`.
+    fn locate_groups(
+        &self,
+        volume: &Volume,
+        position: u64,
+    ) -> Result<GroupLocations, StorageError> {
+        let start = self.summary.get_group_positions(position).start;
+        let last_position = start + ((LOCATED_GROUP_COUNT - 1) << GROUP_LEVEL);
+        let end = get_group_end(last_position).min(self.summary.positions.end);
+        let [first_index, last_index] =
+            [start, end - 1].map(|position| self.summary.get_group_index(position));
+        let file = volume.open_file(&get_entries_path(volume, self.summary.positions.start))?;
+        let offsets = self
+            .open_index(volume)?
+            .read_group_offsets(first_index, last_index + 1 - first_index)?;
+        Ok(GroupLocations { positions: start..end, file, offsets })
+    }
+
+    fn read_located_group(
+        &self,
+        file: &File,
+        range: Range<u32>,
+        position: u64,
+    ) -> Result<Result<Group, GroupError>, StorageError> {
         let bytes = match file.read_bytes(range.start.into(), range.len()) {
             // A scan of the last segment would shorten the log under its writer.
             Err(StorageError::Corrupt { .. }) if self.open.is_some() => {
@@ -396,6 +446,14 @@ pub enum GroupError {
     Corrupt,
     /// The read failed, so the entries may be intact.
     Unreadable,
+}
+
+/// The open entries file of a sealed segment, and the offsets of consecutive groups in it.
+pub struct GroupLocations {
+    positions: Range<u64>,
+    file: File,
+    /// The start of each group, and the end of the last.
+    offsets: Vec<u32>,
 }
 
 /// Entries whose checksums are verified.

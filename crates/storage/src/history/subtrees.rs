@@ -16,13 +16,15 @@ use handoff_types::merkle::{Frontier, compute_consistency_roots};
 use super::page::{list_siblings, verify_leaves};
 use super::root_file::{
     NodeId, Nodes, SUBTREE_LENGTH, SUBTREE_LEVEL, convert_frontier, iter_peak_nodes,
-    list_absent_nodes,
+    list_absent_nodes, read_nodes,
 };
 use super::{Gap, History, PageError};
 use crate::StorageError;
 
-/// The most roots in a [`SubtreePage`].
-pub const SUBTREE_PAGE_LENGTH: u64 = 1024;
+/// The most roots in a [`SubtreePage`], which are 512 KiB and cover three days at 4,000 transfers/s.
+pub const SUBTREE_PAGE_LENGTH: u64 = 1 << 14;
+/// The most roots of a page that are read from the segments' indexes, which takes a read for each.
+const MAX_INDEXED_ROOT_COUNT: usize = 1024;
 
 /// Subtrees whose roots the history lacks, and a tree that covers them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,7 +76,8 @@ impl History {
         let (mut nodes, mut missing) = (Nodes::new(), None::<Range<u64>>);
         for id in list_absent_nodes(&self.0.volume, indices)? {
             let index = id.get_subtree_index();
-            match self.run_optional_query(|reader| reader.read_node(id.level, id.end))? {
+            let node = self.run_optional_query(|reader| reader.find_indexed_node(id.level, id.end));
+            match node?.flatten() {
                 Some(node) => _ = nodes.insert(id, node),
                 None => missing.get_or_insert(index..index).end = index + 1,
             }
@@ -103,13 +106,16 @@ impl History {
         if indices.is_empty() || !(indices.end..=self.count_subtrees()).contains(&subtree_count) {
             return Ok(None);
         }
-        let mut roots = Vec::new();
-        for index in indices.clone().rev().take(SUBTREE_PAGE_LENGTH as usize) {
-            let end = (index + 1) * SUBTREE_LENGTH;
-            match self.run_optional_query(|reader| reader.read_node(SUBTREE_LEVEL, end))? {
-                Some(root) => roots.push(root),
-                None => break,
+        let first_index = indices.start.max(indices.end.saturating_sub(SUBTREE_PAGE_LENGTH));
+        let nodes = read_nodes(&self.0.volume, first_index..indices.end)?.into_iter().rev();
+        let (mut roots, mut indexed_count) = (Vec::new(), 0);
+        for (id, mut root) in nodes.filter(|(id, _)| id.level == SUBTREE_LEVEL) {
+            if root.is_none() && indexed_count < MAX_INDEXED_ROOT_COUNT {
+                indexed_count += 1;
+                root = self.run_optional_query(|reader| reader.read_node(id.level, id.end))?;
             }
+            let Some(root) = root else { break };
+            roots.push(root);
         }
         if roots.is_empty() {
             return Ok(None);

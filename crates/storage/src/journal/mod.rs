@@ -6,6 +6,7 @@
 //! unpruned height.
 
 pub(crate) mod bounds;
+mod padding;
 mod record;
 pub(crate) mod segment;
 mod state;
@@ -24,6 +25,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::StorageError;
 use crate::volume::Volume;
 use bounds::{Bounds, BoundsFile};
+use padding::PaddingPolicy;
 use segment::{SegmentReader, SegmentWriter};
 use state::{Location, State};
 
@@ -79,6 +81,7 @@ struct Shared {
 struct Writer {
     segment: SegmentWriter,
     state: State,
+    padding: PaddingPolicy,
 }
 
 impl Journal {
@@ -124,7 +127,7 @@ impl Journal {
         segment.write_version()?;
         let recovered = state.get_recovered();
         let committed = RwLock::new(state.take_committed().collect());
-        let writer = Mutex::new(Writer { segment, state });
+        let writer = Mutex::new(Writer { segment, state, padding: PaddingPolicy::new(&volume) });
         let write_sequence = AtomicU64::new(0);
         let journal = Self(Arc::new(Shared { volume, writer, bounds, write_sequence, committed }));
         Ok((journal, recovered))
@@ -142,8 +145,8 @@ impl Journal {
     /// Makes the appended records readable, and safe from a crash of the process but not from a
     /// power loss.
     pub fn flush(&self) -> Result<(), StorageError> {
-        self.flush_then(|segment| {
-            segment.pace_writeback();
+        self.flush_then(|writer| {
+            writer.segment.pace_writeback();
             Ok(())
         })
     }
@@ -151,9 +154,26 @@ impl Journal {
     /// Makes the appended records durable. Fails if a restart would not find them, because another
     /// program has deleted, replaced, renamed or unmounted their file or the bounds.
     pub fn sync(&self) -> Result<(), StorageError> {
-        self.flush_then(|segment| {
-            segment.sync()?;
-            self.0.bounds.record_sync(segment.get_synced_end())
+        self.flush_then(|writer| {
+            writer.padding.record_sync(writer.segment.sync()?);
+            self.0.bounds.record_sync(writer.segment.get_synced_end())
+        })
+    }
+
+    /// Starts the next segment or pads this one if that is nearly due, so that the next
+    /// [`Journal::sync`] only overwrites. Call it after a sync, once nothing waits for the journal.
+    pub fn prepare_sync(&self) -> Result<(), StorageError> {
+        self.flush_then(|writer| {
+            let required_bytes = writer.padding.get_required_bytes();
+            if writer.segment.is_full_after(required_bytes) {
+                self.start_segment(writer)?;
+            }
+            if writer.segment.get_padding_bytes() < required_bytes
+                && let Some(step_bytes) = PaddingPolicy::sample_step_bytes(&self.0.volume)
+            {
+                writer.segment.extend_padding(step_bytes)?;
+            }
+            Ok(())
         })
     }
 
@@ -170,12 +190,11 @@ impl Journal {
 
     fn flush_then(
         &self,
-        finish_write: impl FnOnce(&mut SegmentWriter) -> Result<(), StorageError>,
+        finish_write: impl FnOnce(&mut Writer) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
         let mut writer = self.0.writer.lock();
         self.0.write_sequence.fetch_add(1, Ordering::Relaxed);
-        let result =
-            self.flush_writer(&mut writer).and_then(|()| finish_write(&mut writer.segment));
+        let result = self.flush_writer(&mut writer).and_then(|()| finish_write(&mut writer));
         self.0.write_sequence.fetch_add(1, Ordering::Relaxed);
         result
     }
@@ -184,15 +203,17 @@ impl Journal {
         self.0.volume.check_failure()?;
         writer.segment.flush()?;
         self.0.committed.write().extend(writer.state.take_committed());
-        if writer.segment.is_full() {
-            let records = writer.state.list_live_records();
-            let (segment, addresses) =
-                SegmentWriter::create(&self.0.volume, Some(&mut writer.segment), &records)?;
-            writer.segment = segment;
-            writer.state.begin_segment();
-            for (record, address) in records.into_iter().zip(addresses) {
-                writer.state.apply_record(record, address);
-            }
+        if writer.segment.is_full_after(0) { self.start_segment(writer) } else { Ok(()) }
+    }
+
+    fn start_segment(&self, writer: &mut Writer) -> Result<(), StorageError> {
+        let records = writer.state.list_live_records();
+        let (segment, addresses) =
+            SegmentWriter::create(&self.0.volume, Some(&mut writer.segment), &records)?;
+        writer.segment = segment;
+        writer.state.begin_segment();
+        for (record, address) in records.into_iter().zip(addresses) {
+            writer.state.apply_record(record, address);
         }
         Ok(())
     }

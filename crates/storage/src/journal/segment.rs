@@ -1,4 +1,4 @@
-//! One journal file: a header, then frames that hold a record or a marker.
+//! One journal file: a header, then frames that hold a record or a marker, then any zeros of padding.
 //!
 //! A marker is written after each sync has returned, so a valid marker proves that every byte
 //! before it was durable. An invalid frame is therefore corruption if a marker follows it anywhere
@@ -18,7 +18,7 @@ use super::record::{decode_block_header, decode_record, encode_record};
 use super::state::{RecordAddress, State};
 use crate::StorageError;
 use crate::frame::{FRAME_OVERHEAD, Format, append_frame, parse_frame};
-use crate::volume::{File, Volume, WRITEBACK_BYTES, format_path};
+use crate::volume::{File, PAGE_BYTES, Volume, WRITEBACK_BYTES, format_path};
 
 pub(crate) const DIRECTORY: &str = "journal";
 pub(crate) const EXTENSION: &str = "segment";
@@ -60,9 +60,18 @@ struct Buffer {
     header: Header,
     offset: u32,
     bytes: Vec<u8>,
+    /// The newest frame, which may precede `offset`.
+    last_frame: FramePrefix,
 }
 
+/// The offset of a frame, and its length and checksum as they are stored.
+type FramePrefix = (u32, [u8; FRAME_OVERHEAD]);
+
 impl Buffer {
+    fn new(header: Header, offset: u32, bytes: Vec<u8>) -> Self {
+        Self { header, offset, bytes, last_frame: FramePrefix::default() }
+    }
+
     fn get_end(&self) -> u32 {
         u32::try_from(self.offset as usize + self.bytes.len()).expect("no segment reaches 4 GiB")
     }
@@ -76,8 +85,9 @@ impl Buffer {
     }
 
     fn append_body(&mut self, write_body: impl FnOnce(&mut Vec<u8>)) -> RecordAddress {
-        let offset = self.get_end();
+        let (offset, start) = (self.get_end(), self.bytes.len());
         append_frame(&mut self.bytes, self.header.get_seed(offset), write_body);
+        self.last_frame = (offset, std::array::from_fn(|index| self.bytes[start + index]));
         RecordAddress { segment: self.header.number, offset }
     }
 
@@ -95,6 +105,9 @@ pub struct SegmentWriter {
     /// The bytes before this offset are synced, or their writeback has started.
     writeback_offset: u32,
     full_length: u64,
+    /// The length of the frames and the padding.
+    file_length: u64,
+    last_written_frame: FramePrefix,
 }
 
 impl SegmentWriter {
@@ -111,8 +124,7 @@ impl SegmentWriter {
             header.number = previous.buffer.header.number + 1;
             header.previous_length = previous.buffer.offset;
         }
-        let mut buffer =
-            Buffer { header, offset: 0, bytes: Format::Journal.encode_header(&header) };
+        let mut buffer = Buffer::new(header, 0, Format::Journal.encode_header(&header));
         let addresses = records.iter().map(|record| buffer.append_record(record)).collect();
         buffer.append_marker(SYNCED_MARKER);
         let file = volume.create_file(&get_path(header.number), [&buffer.bytes])?;
@@ -128,6 +140,8 @@ impl SegmentWriter {
             has_unsynced_records: false,
             synced_length: buffer.offset,
             writeback_offset: buffer.offset,
+            file_length: buffer.offset.into(),
+            last_written_frame: buffer.last_frame,
             buffer,
             full_length,
         };
@@ -139,8 +153,38 @@ impl SegmentWriter {
         (self.buffer.header.number, self.synced_length)
     }
 
-    pub fn is_full(&self) -> bool {
-        u64::from(self.buffer.offset) >= self.full_length
+    /// Whether the segment is full after `byte_count` more bytes.
+    pub fn is_full_after(&self, byte_count: u64) -> bool {
+        u64::from(self.buffer.offset) + byte_count >= self.full_length
+    }
+
+    pub fn get_padding_bytes(&self) -> u64 {
+        self.file_length - u64::from(self.buffer.offset)
+    }
+
+    /// Durably appends about `byte_count` zeros, but none past the segment's full length.
+    pub fn extend_padding(&mut self, byte_count: u64) -> Result<(), StorageError> {
+        let end = (self.file_length + byte_count).min(self.full_length);
+        if end <= self.file_length {
+            return Ok(());
+        }
+        self.check_content()?;
+        // One long write would be cached as one large folio, which each later write dirties whole.
+        while self.file_length < end {
+            let length = (PAGE_BYTES - self.file_length % PAGE_BYTES).min(end - self.file_length);
+            self.file
+                .write_bytes(self.file_length, &[0; PAGE_BYTES as usize][..length as usize])?;
+            self.file_length += length;
+        }
+        self.file.sync()
+    }
+
+    /// Fails if another program has copied an earlier version of the file onto it. With padding,
+    /// that version may have the same length.
+    fn check_content(&self) -> Result<(), StorageError> {
+        self.file.check_length(self.file_length)?;
+        let (offset, prefix) = &self.last_written_frame;
+        self.file.check_bytes((*offset).into(), prefix)
     }
 
     pub fn append(&mut self, record: &JournalRecord) -> RecordAddress {
@@ -152,13 +196,15 @@ impl SegmentWriter {
         if self.buffer.bytes.is_empty() {
             return Ok(());
         }
-        self.file.check_length(self.buffer.offset.into())?;
+        self.check_content()?;
         self.write_buffer()
     }
 
     fn write_buffer(&mut self) -> Result<(), StorageError> {
         self.file.write_bytes(self.buffer.offset.into(), &self.buffer.bytes)?;
         self.buffer.advance();
+        self.file_length = self.file_length.max(self.buffer.offset.into());
+        self.last_written_frame = self.buffer.last_frame;
         Ok(())
     }
 
@@ -181,7 +227,9 @@ impl SegmentWriter {
         }
     }
 
-    pub fn sync(&mut self) -> Result<(), StorageError> {
+    /// Returns the number of bytes that became durable.
+    pub fn sync(&mut self) -> Result<u64, StorageError> {
+        let previous_length = self.synced_length;
         if self.has_unsynced_records {
             self.flush()?;
             if !planted_bug!("journal-without-sync") {
@@ -193,7 +241,7 @@ impl SegmentWriter {
                 self.write_marker(SYNCED_MARKER)?;
             }
         }
-        Ok(())
+        Ok((self.synced_length - previous_length).into())
     }
 
     fn write_marker(&mut self, marker: u8) -> Result<(), StorageError> {
@@ -255,6 +303,7 @@ impl SegmentReader {
             last_marker: None,
             tail_offset: 0,
             tail_bodies: Vec::new(),
+            torn_bytes: 0,
         };
         state.begin_segment();
         loop {
@@ -279,20 +328,26 @@ impl SegmentReader {
             scan.length += length;
             scan.tail_bodies.push(body);
         }
+        let remaining_bytes = self.file.get_length()? - u64::from(scan.length);
+        let remainder = self.file.read_bytes(scan.length.into(), remaining_bytes as usize)?;
         // A segment is created with a marker.
-        if scan.last_marker.is_none() || self.has_marker_after(scan.length)? {
+        if scan.last_marker.is_none() || self.has_marker(scan.length, &remainder) {
             return Err(self.file.report_corruption(scan.length.into()));
         }
+        scan.torn_bytes = count_unpadded_bytes(&remainder);
         Ok(scan)
     }
 
-    fn has_marker_after(&self, offset: u32) -> Result<bool, StorageError> {
-        let length = self.file.get_length()? - u64::from(offset);
-        let tail = self.file.read_bytes(offset.into(), length as usize)?;
-        let mut candidates = tail.windows(MARKER_BYTES).zip(offset..=u32::MAX);
-        Ok(candidates
-            .any(|(bytes, offset)| parse_frame(bytes, self.header.get_seed(offset)).is_some()))
+    /// Whether there is a marker anywhere in `bytes`, which begin at `offset`.
+    fn has_marker(&self, offset: u32, bytes: &[u8]) -> bool {
+        let mut candidates = bytes.windows(MARKER_BYTES).zip(offset..=u32::MAX);
+        candidates.any(|(bytes, offset)| parse_frame(bytes, self.header.get_seed(offset)).is_some())
     }
+}
+
+/// Returns the length of `bytes` without its final zeros.
+pub fn count_unpadded_bytes(bytes: &[u8]) -> usize {
+    bytes.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1)
 }
 
 struct Scan {
@@ -302,10 +357,12 @@ struct Scan {
     /// The offset of the last marker, and the verified bodies of the frames from there.
     tail_offset: u32,
     tail_bodies: Vec<Vec<u8>>,
+    /// The bytes between the valid frames and the padding.
+    torn_bytes: usize,
 }
 
-/// Applies every segment to `state`, removes a torn tail and makes what remains durable. Fails
-/// if the valid frames end before `synced_end`.
+/// Applies every segment to `state`, removes a torn tail and the padding, and makes what remains
+/// durable. Fails if the valid frames end before `synced_end`.
 pub fn recover_segments(
     volume: &Volume,
     synced_end: (u32, u32),
@@ -332,12 +389,14 @@ pub fn recover_segments(
     if (header.number, scan.length) < synced_end {
         return Err(file.report_corruption(scan.length.into()));
     }
-    let torn_bytes = file.get_length()? - u64::from(scan.length);
-    if torn_bytes > 0 {
+    if let torn_bytes @ 1.. = scan.torn_bytes {
         tracing::warn!(path = file.get_path(), torn_bytes, "removing the journal's torn tail");
+    }
+    // After a failed sync, zeros in the page cache do not prove zeros on the disk.
+    if file.get_length()? > u64::from(scan.length) {
         file.truncate(scan.length.into())?;
     }
-    let mut buffer = Buffer { header, offset: scan.tail_offset, bytes: Vec::new() };
+    let mut buffer = Buffer::new(header, scan.tail_offset, Vec::new());
     for body in &scan.tail_bodies {
         buffer.append_body(|bytes| bytes.extend_from_slice(body));
     }
@@ -346,6 +405,8 @@ pub fn recover_segments(
         volume.sample_segment_bytes().max(u64::from(scan.length) + MARKER_BYTES as u64 + 1);
     let mut writer = SegmentWriter {
         file,
+        file_length: scan.length.into(),
+        last_written_frame: buffer.last_frame,
         buffer,
         has_unsynced_records: false,
         // The loss of a final marker loses no record.

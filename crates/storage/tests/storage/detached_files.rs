@@ -11,7 +11,8 @@ use crate::fixtures::*;
 
 fn record_vote(storage: &Storage) -> Result<(), StorageError> {
     storage.journal.append(&JournalRecord::Safety(SafetyRecord::default()))?;
-    storage.journal.sync()
+    storage.journal.sync()?;
+    storage.journal.prepare_sync()
 }
 
 fn run_script(directory: &Path, script: &str) {
@@ -49,6 +50,16 @@ fn a_journal_sync_fails_if_a_restart_would_not_find_its_records() {
         assert!(error.contains("while this process used it"), "{script}: {error}");
         assert!(matches!(record_vote(&storage), Err(StorageError::Failed(_))), "{script}");
     }
+}
+
+#[test]
+fn a_journal_sync_fails_after_a_copy_of_the_same_length_has_overwritten_its_segment() {
+    let parent = tempfile::tempdir().unwrap();
+    let storage = open_with_backup(parent.path());
+    run_script(parent.path(), "cp data/journal/*.segment copy");
+    record_vote(&storage).unwrap();
+    run_script(parent.path(), "cp copy data/journal/*.segment");
+    assert!(record_vote(&storage).unwrap_err().to_string().contains("have changed"));
 }
 
 #[test]

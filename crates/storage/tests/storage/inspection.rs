@@ -48,6 +48,7 @@ fn a_journal_is_read_while_it_is_written() {
                 storage.journal.append(&JournalRecord::Block(block.clone())).unwrap();
                 storage.journal.append(&build_commit(&block)).unwrap();
                 storage.journal.sync().unwrap();
+                storage.journal.prepare_sync().unwrap();
                 synced_height.store(block.header.height.0, Ordering::SeqCst);
             }
         });

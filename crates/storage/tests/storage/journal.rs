@@ -8,7 +8,7 @@ use handoff_types::*;
 
 use crate::fixtures::*;
 
-fn build_safety(round: u64) -> JournalRecord {
+pub fn build_safety(round: u64) -> JournalRecord {
     JournalRecord::Safety(SafetyRecord {
         epochs: [
             handoff_types::VotingRecord { last_voted_round: Round(round), ..Default::default() },
@@ -18,7 +18,7 @@ fn build_safety(round: u64) -> JournalRecord {
     })
 }
 
-fn get_voted_round(recovered: &Recovered) -> u64 {
+pub fn get_voted_round(recovered: &Recovered) -> u64 {
     recovered.safety.as_ref().map_or(0, |safety| safety.get_progress().1.0)
 }
 
@@ -147,7 +147,10 @@ fn synced_votes_survive_a_crash_at_every_operation() {
             let from = synced_count.saturating_sub(8).max(1) as u64;
             let mut heights = read_heights(&storage.journal, from, usize::MAX);
             heights.extend(list_heights(&recovered.blocks));
-            assert!((from..=synced_count as u64).all(|h| heights.contains(&h)), "seed {seed}");
+            assert!(
+                (from..=synced_count as u64).all(|height| heights.contains(&height)),
+                "seed {seed}"
+            );
         }
         run_votes(&disk, &mut synced_count).unwrap();
         assert_eq!(read_heights(&open_storage(&disk).journal, 16, usize::MAX).len(), 7);

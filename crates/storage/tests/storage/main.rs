@@ -12,6 +12,7 @@ mod imports;
 mod index_backups;
 mod inspection;
 mod journal;
+mod journal_padding;
 mod protocol_versions;
 mod read_errors;
 mod recovery_files;

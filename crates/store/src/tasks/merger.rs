@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use handoff_types::Hash;
 
-use super::{IDLE_INTERVAL, compute_retry_delay};
+use super::{IDLE_INTERVAL, RETRY_BACKOFF};
 use crate::catalog::{CatalogRecord, NodeId};
 use crate::error::Result;
 use crate::stores::Store;
@@ -112,7 +112,7 @@ impl<'a> Merger<'a> {
     pub fn run_step(&mut self) -> Duration {
         if let Err(error) = self.schedule_absent_nodes() {
             tracing::warn!(%error, "cannot read the catalog of the stores' indexes");
-            return compute_retry_delay(u32::MAX);
+            return RETRY_BACKOFF.max_delay;
         }
         let now = Instant::now();
         let is_due =
@@ -128,7 +128,7 @@ impl<'a> Merger<'a> {
             }
             self.failures.insert(
                 node,
-                (failure_count + 1, Instant::now() + compute_retry_delay(failure_count)),
+                (failure_count + 1, Instant::now() + RETRY_BACKOFF.get_delay(failure_count)),
             );
             self.log.schedule_merge(node);
             return IDLE_INTERVAL;

@@ -14,18 +14,15 @@ use std::time::Duration;
 
 pub use state::{EpochRecord, StateSource};
 
+use handoff_types::Backoff;
+
 use crate::error::Result;
 use crate::stores::{Store, Task};
 use crate::{StopSignal, StoredLog};
 
 /// The delay of a task that has no work.
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
-const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
-
-/// Doubles with each failure, up to about a minute.
-fn compute_retry_delay(failure_count: u32) -> Duration {
-    MIN_RETRY_DELAY * (1 << failure_count.min(6))
-}
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(64));
 
 impl StoredLog {
     /// Repeats `run_step`, which returns the delay before its next call.
@@ -53,7 +50,7 @@ impl StoredLog {
         self.spawn_task(threads, name, move || {
             let result = run_step();
             store.record_result(task, &result);
-            result.unwrap_or(2 * MIN_RETRY_DELAY)
+            result.unwrap_or(2 * RETRY_BACKOFF.first_delay)
         })
     }
 

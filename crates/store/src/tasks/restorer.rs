@@ -10,7 +10,7 @@ use handoff_storage::{LogPage, PageError, SUBTREE_LENGTH};
 use handoff_types::LogEntry;
 use handoff_types::merkle::Frontier;
 
-use super::{MIN_RETRY_DELAY, compute_retry_delay};
+use super::RETRY_BACKOFF;
 use crate::catalog::{NodeId, find_covering_subtrees, get_subtree_positions};
 use crate::error::Result;
 use crate::subtree::{MAX_WHOLE_BYTES, decode_entries};
@@ -148,17 +148,17 @@ impl<'a> Restorer<'a> {
             tracing::info!(entry_count, duration_ms, "restored entries from the stores");
             self.failure_count = 0;
             // The status learns of the closed gaps during this delay.
-            return MIN_RETRY_DELAY;
+            return RETRY_BACKOFF.first_delay;
         }
         self.log.stores.is_restoring.store(false, Ordering::Relaxed);
         let Some(error) = error else {
             self.failure_count = 0;
-            return MIN_RETRY_DELAY;
+            return RETRY_BACKOFF.first_delay;
         };
         if self.failure_count == 0 {
             tracing::warn!(%error, "cannot restore entries from the stores");
         }
         self.failure_count += 1;
-        compute_retry_delay(self.failure_count.min(4))
+        RETRY_BACKOFF.get_delay(self.failure_count.min(4))
     }
 }

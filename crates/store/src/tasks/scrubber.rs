@@ -9,7 +9,7 @@ use bytes::Bytes;
 use handoff_types::Randomness;
 
 use super::verifier::VerifiedSubtree;
-use super::{IDLE_INTERVAL, compute_retry_delay};
+use super::{IDLE_INTERVAL, RETRY_BACKOFF};
 use crate::catalog::IndexBuilder;
 use crate::catalog::NodeId;
 use crate::error::Result;
@@ -90,7 +90,8 @@ impl<'a> Scrubber<'a> {
             Err(error) if error.is_damage() => {
                 let mut state = state.lock();
                 let damage = state.record_damage(index);
-                damage.retry_at = Instant::now() + compute_retry_delay(damage.failed_repair_count);
+                damage.retry_at =
+                    Instant::now() + RETRY_BACKOFF.get_delay(damage.failed_repair_count);
                 damage.failed_repair_count += 1;
                 let is_first_failure = damage.failed_repair_count == 1;
                 drop(state);

@@ -12,7 +12,7 @@ use handoff_chain::{ChunkChange, ChunkId, Snapshot};
 use handoff_crypto::hash_parts;
 use handoff_types::{Hash, encode};
 
-use super::{MIN_RETRY_DELAY, StateSource};
+use super::{RETRY_BACKOFF, StateSource};
 use crate::bucket::Bucket;
 use crate::error::Result;
 use crate::names;
@@ -185,7 +185,7 @@ impl<'a> SnapshotPublisher<'a> {
             }
         }
         Ok(match self.stage {
-            Stage::Idle => 2 * MIN_RETRY_DELAY,
+            Stage::Idle => 2 * RETRY_BACKOFF.first_delay,
             Stage::Signing(..) => CHECKPOINT_POLL_INTERVAL,
             Stage::Publishing(_) => Duration::ZERO,
         })

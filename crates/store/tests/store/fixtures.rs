@@ -55,9 +55,12 @@ pub fn wait_until(mut is_satisfied: impl FnMut() -> bool) {
     }
 }
 
-/// Returns a directory that is never in memory.
+/// Returns a directory that is never in memory, also if the target directory is on a tmpfs.
 pub fn create_directory() -> TempDir {
-    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+    const TMPFS_MAGIC: u32 = 0x0102_1994;
+    let target_directory = env!("CARGO_TARGET_TMPDIR");
+    let is_in_memory = rustix::fs::statfs(target_directory).unwrap().f_type as u32 == TMPFS_MAGIC;
+    tempfile::tempdir_in(if is_in_memory { "/var/tmp" } else { target_directory }).unwrap()
 }
 
 pub fn build_config(directory: impl AsRef<Path>) -> StoreConfig {

@@ -1,8 +1,12 @@
 //! What the report of a stopped node finds in its stores.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use handoff_storage::SUBTREE_LENGTH;
+use handoff_crypto::hash_parts;
+use handoff_storage::{MemoryDisk, SUBTREE_LENGTH, SubtreeGap, SubtreePage};
+use handoff_store::names::{DIRECTORY_LENGTH, format_subtree};
+use handoff_types::merkle::Frontier;
 
 use crate::fixtures::*;
 
@@ -53,4 +57,46 @@ fn an_inventory_reports_a_store_whose_directory_is_missing() {
     assert_eq!(take_inventory(&node, true), (vec![], vec![], 0));
     store.close().unwrap();
     assert_eq!(take_inventory(&node, true), (vec![], vec![], 1));
+}
+
+#[test]
+fn an_inventory_without_time_lists_the_outermost_directories_and_finds_a_missing_end() {
+    const SUBTREE_COUNT: u64 = 2 * DIRECTORY_LENGTH + 2;
+    const MIDDLE_SUBTREE: u64 = DIRECTORY_LENGTH + 7;
+    let (store, mut tree) = (create_directory(), Frontier::default());
+    let node = Node::open(&MemoryDisk::new(), &[build_config(&store)]);
+    let roots = Vec::from_iter((0..SUBTREE_COUNT).map(|index| hash_parts(&[&index.to_le_bytes()])));
+    tree.append_leaves(&roots);
+    let (history, size) = (&node.storage.history, SUBTREE_COUNT * SUBTREE_LENGTH);
+    history.skip_to(&Frontier::from_peaks(size, tree.get_peaks().to_vec()).unwrap()).unwrap();
+    let (trusted_count, trusted_root) = (SUBTREE_COUNT, tree.compute_root());
+    let page = SubtreePage { frontier: Frontier::default(), roots, right_siblings: Vec::new() };
+    let gap = SubtreeGap { indices: 0..SUBTREE_COUNT, trusted_count, trusted_root };
+    history.insert_subtree_page(&page, &gap).unwrap();
+    let get_path = |index: u64| {
+        let name = format_subtree(index, page.roots[index as usize]);
+        store.path().join(GENESIS_HASH.to_string()).join(name)
+    };
+    for index in (0..SUBTREE_COUNT).filter(|index| *index != MIDDLE_SUBTREE) {
+        std::fs::create_dir_all(get_path(index).parent().unwrap()).unwrap();
+        std::fs::write(get_path(index), []).unwrap();
+    }
+    // The time suffices for `listing_count` further directories, and for no download.
+    let list_subtrees = |listing_count: usize| {
+        let call_count = AtomicUsize::new(0);
+        let has_time = || call_count.fetch_add(1, Ordering::Relaxed) < listing_count;
+        let inventory = node.log.take_inventory((&[0..size; 1], size), has_time);
+        assert!(inventory.verified_ranges.is_empty() && inventory.errors.is_empty());
+        let ranges = inventory.listed_ranges.into_iter();
+        Vec::from_iter(
+            ranges.map(|range| (range.start / SUBTREE_LENGTH, range.end / SUBTREE_LENGTH)),
+        )
+    };
+    assert_eq!(list_subtrees(0), [(0, SUBTREE_COUNT)]);
+    assert_eq!(list_subtrees(1), [(0, MIDDLE_SUBTREE), (MIDDLE_SUBTREE + 1, SUBTREE_COUNT)]);
+    std::fs::remove_file(get_path(DIRECTORY_LENGTH - 1)).unwrap();
+    assert_eq!(
+        list_subtrees(0),
+        [(0, DIRECTORY_LENGTH - 1), (2 * DIRECTORY_LENGTH, SUBTREE_COUNT)]
+    );
 }

@@ -10,8 +10,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use borsh::BorshDeserialize;
 use handoff_storage::{Gap, History, LogPage, SUBTREE_LENGTH, StorageError, VerifiedPage};
-use handoff_types::{ChainId, Position, PublicKey};
+use handoff_types::merkle::Frontier;
+use handoff_types::{ChainId, Position, PublicKey, TokenBucket, decode};
 
 use crate::message::LOG_PAGE_BYTES;
 use crate::requests::{Context, Requests, SentRequest};
@@ -25,14 +27,18 @@ pub const MIN_RESTORED_LENGTH: u64 = SUBTREE_LENGTH;
 const MAX_PART_COUNT: usize = 8;
 /// Backfill takes a part of larger entries, since it stores each page at once.
 const MAX_PART_BYTES: usize = 32 << 20;
-/// A thread verifies about a million entries a second.
-const VERIFIER_THREAD_COUNT: usize = 3;
+/// A thread decodes and verifies about a million entries a second, and the network thread decrypts
+/// about five million.
+const MAX_VERIFIER_THREAD_COUNT: usize = 6;
 const WRITER_THREAD_COUNT: usize = 2;
 /// How often the results of the threads are collected.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// About [`LOG_PAGE_BYTES`] of transfers without a reference.
 const INITIAL_PAGE_LENGTH: u64 = 2560;
+/// The rate of backfill, which is below the rate at which archives confirm entries for pruning.
+const PACED_TIME_PER_ENTRY: Duration = Duration::from_micros(20);
+const MAX_PACED_BURST: Duration = Duration::from_millis(200);
 
 struct PageRequest {
     end: u64,
@@ -52,6 +58,9 @@ pub struct Restore {
     history: History,
     chain_id: ChainId,
     gap: Gap,
+    /// The entries below this position are due for pruning, and are charged to `pacing_budget`.
+    paced_end: u64,
+    pacing_budget: TokenBucket,
     /// The start of the next part.
     next_position: u64,
     /// The incomplete parts, by their starts.
@@ -81,25 +90,28 @@ impl Restore {
     /// `sent` is the request with which a peer has just delivered the page before `gap`.
     pub fn new(
         (history, chain_id): (History, ChainId),
-        gap: Gap,
+        (gap, paced_end): (Gap, u64),
         sent: &SentRequest,
-        has_threads: bool,
+        max_thread_count: usize,
         now: Duration,
     ) -> Self {
-        let [verifier_count, writer_count] =
-            if has_threads { [VERIFIER_THREAD_COUNT, WRITER_THREAD_COUNT] } else { [0, 0] };
         Self {
             history,
             chain_id,
             next_position: gap.positions.start,
             gap,
+            paced_end,
+            pacing_budget: TokenBucket::default(),
             parts: BTreeMap::new(),
             unrequested: BTreeMap::new(),
             requested: BTreeMap::new(),
             page_length: INITIAL_PAGE_LENGTH,
-            sources: Sources::new(sent.peer, now - sent.sent_at),
-            verifiers: WorkerPool::new("restore-verify", verifier_count),
-            writers: WorkerPool::new("restore-write", writer_count),
+            sources: Sources::new(sent.peer, INITIAL_PAGE_LENGTH, now - sent.sent_at),
+            verifiers: WorkerPool::new(
+                "restore-verify",
+                max_thread_count.min(MAX_VERIFIER_THREAD_COUNT),
+            ),
+            writers: WorkerPool::new("restore-write", max_thread_count.min(WRITER_THREAD_COUNT)),
             last_progress_at: now,
             refused_end: None,
         }
@@ -168,16 +180,20 @@ impl Restore {
     fn request_pages(&mut self, requests: &mut Requests, context: &mut Context) {
         let mut busy_peers: Vec<_> = self.requested.values().map(|request| request.peer).collect();
         let mut entry_count = self.requested.iter().map(|(from, request)| request.end - from).sum();
+        let now = context.now.monotonic;
         while let Some((&from, &range_end)) = self.find_unrequested_range()
+            && self.pacing_budget.get_deficit(now) < MAX_PACED_BURST
             && let Some(peer) =
                 self.sources.select_peer((&busy_peers, entry_count), requests, context)
         {
             let end =
                 range_end.min(from + self.page_length.min(self.sources.get_max_page_length()));
             entry_count += end - from;
+            let paced_count = end.min(self.paced_end).saturating_sub(from);
+            self.pacing_budget.charge_cost(PACED_TIME_PER_ENTRY * paced_count as u32, now);
             self.unrequested.remove(&from);
             self.queue_range(end..range_end);
-            self.requested.insert(from, PageRequest { end, peer, sent_at: context.now.monotonic });
+            self.requested.insert(from, PageRequest { end, peer, sent_at: now });
             let (from, size) = (Position(from), self.gap.trusted_size);
             requests.send_request(peer, Request::LogRange { from, end, size }, context);
             busy_peers.push(peer);
@@ -222,17 +238,16 @@ impl Restore {
         }
     }
 
-    /// Ignores the response to a request that has timed out, or that belongs to an earlier restore.
-    pub fn handle_response(
+    /// Handles any response but a page.
+    pub fn handle_refusal(
         &mut self,
         sent: &SentRequest,
-        response: Response,
+        response: &Response,
         requests: &mut Requests,
         now: Duration,
     ) {
         let Some(positions) = self.take_request(sent) else { return };
         match response {
-            Response::LogPage(page) => self.handle_page(sent, positions, page, requests, now),
             Response::Busy => {
                 requests.defer_peer(sent.peer, now);
                 self.queue_range(positions);
@@ -245,16 +260,20 @@ impl Restore {
         }
     }
 
-    fn handle_page(
+    /// Ignores the response to a request that has timed out, or that belongs to an earlier restore.
+    pub fn handle_page(
         &mut self,
         sent: &SentRequest,
-        Range { start, end }: Range<u64>,
-        page: LogPage,
+        encoded_page: &[u8],
         requests: &mut Requests,
         now: Duration,
     ) {
-        let count = page.entries.len() as u64;
-        if page.frontier.get_size() != start || !(1..=end - start).contains(&count) {
+        let Some(Range { start, end }) = self.take_request(sent) else { return };
+        // A page begins with its frontier and the number of its entries.
+        let prefix = <(Frontier, u32)>::deserialize(&mut &*encoded_page).ok();
+        let prefix = prefix.filter(|(frontier, _)| frontier.get_size() == start);
+        let count = prefix.map_or(0, |(_, count)| u64::from(count));
+        if !(1..=end - start).contains(&count) {
             return self.reject_response(sent, start..end, requests, now);
         }
         if sent.response_bytes >= LOG_PAGE_BYTES / 2 {
@@ -267,13 +286,15 @@ impl Restore {
             self.sources.exclude_peer(sent.peer);
             return self.queue_range(start..end);
         }
-        self.sources.record_page(sent.peer, count, now - sent.sent_at);
+        self.sources.record_page(sent.peer, count, sent.sent_at..now);
         self.queue_range(start + count..end);
-        let (sent, chain_id) = (*sent, self.chain_id);
+        let (sent, chain_id, encoded_page) = (*sent, self.chain_id, encoded_page.to_vec());
         let Gap { trusted_size, trusted_root, .. } = self.gap;
         self.verifiers.submit_job(move || {
-            let page = VerifiedPage::new(&chain_id, &page, trusted_size, trusted_root);
-            (sent, start..start + count, page.ok())
+            let page = decode::<LogPage>(&encoded_page).ok().and_then(|page| {
+                VerifiedPage::new(&chain_id, &page, trusted_size, trusted_root).ok()
+            });
+            (sent, start..start + count, page)
         });
     }
 

@@ -3,8 +3,12 @@
 //! The window converges to the size at which a page takes [`MAX_QUEUE_DELAY`], plus an eighth, longer
 //! than the fastest one from its peer. That fills the slowest link without building a queue in which
 //! votes would wait, whether that link is this node's or the peer's.
+//!
+//! A host without idle cores also delays pages, which no smaller window prevents. So a delay that
+//! persists at the smallest window is tolerated, and halves until it is measured again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use handoff_types::PublicKey;
@@ -24,6 +28,10 @@ const MAX_PAGES_PER_SOURCE: usize = 24;
 const MAX_SOURCE_COUNT: usize = 8;
 /// How long a peer that has lacked a page, or failed its first request, is not asked again.
 const EXCLUSION_INTERVAL: Duration = Duration::from_secs(30);
+/// The time after which a tolerated delay halves.
+const HOST_DELAY_HALF_LIFE: Duration = Duration::from_secs(10);
+/// A peer can fake the delay, so this limits the queue that it can cause.
+const MAX_HOST_DELAY: Duration = Duration::from_millis(500);
 
 struct Latencies {
     lowest: Duration,
@@ -36,17 +44,28 @@ pub struct Sources {
     excluded_peers: BTreeSet<PublicKey>,
     next_reset_at: Duration,
     window: f64,
+    /// Until then the window was above [`MIN_WINDOW`], so an earlier request may have met its queue.
+    min_window_reached_at: Duration,
+    /// The lowest latency of a page for each of its entries. The link takes no longer than that.
+    time_per_entry: Duration,
+    /// The highest recent part of a latency that the smallest window cannot have caused.
+    host_delay: Duration,
+    host_delay_changed_at: Duration,
 }
 
 impl Sources {
-    /// `peer` has just delivered a page in `latency`.
-    pub fn new(peer: PublicKey, latency: Duration) -> Self {
+    /// `peer` has just delivered a page of `entry_count` entries in `latency`.
+    pub fn new(peer: PublicKey, entry_count: u64, latency: Duration) -> Self {
         let latencies = [(peer, Latencies { lowest: latency, last: latency })].into();
         Self {
             latencies,
             excluded_peers: BTreeSet::new(),
             next_reset_at: Duration::ZERO,
             window: INITIAL_WINDOW,
+            min_window_reached_at: Duration::ZERO,
+            time_per_entry: latency / entry_count as u32,
+            host_delay: Duration::ZERO,
+            host_delay_changed_at: Duration::ZERO,
         }
     }
 
@@ -87,13 +106,29 @@ impl Sources {
         estimates.min().map(|(_, peer)| peer)
     }
 
-    pub fn record_page(&mut self, peer: PublicKey, entry_count: u64, latency: Duration) {
-        let latencies =
-            self.latencies.entry(peer).or_insert(Latencies { lowest: latency, last: latency });
-        *latencies = Latencies { lowest: latencies.lowest.min(latency), last: latency };
-        let target = latencies.lowest * 9 / 8 + MAX_QUEUE_DELAY;
+    /// `times` extends from the request to the arrival of the page.
+    pub fn record_page(&mut self, peer: PublicKey, entry_count: u64, times: Range<Duration>) {
+        let latency = times.end - times.start;
+        self.time_per_entry = self.time_per_entry.min(latency / entry_count as u32);
+        let lowest = self.latencies.get(&peer).map_or(latency, |known| known.lowest.min(latency));
+        self.latencies.insert(peer, Latencies { lowest, last: latency });
+        self.update_host_delay(latency - lowest, times);
+        let target = lowest * 9 / 8 + 2 * self.host_delay + MAX_QUEUE_DELAY;
         let change = (target.div_duration_f64(latency) - 1.0).min(1.0);
         self.window = (self.window + change * entry_count as f64).clamp(MIN_WINDOW, MAX_WINDOW);
+    }
+
+    /// `delay` is how much longer a page took than the fastest one from its peer.
+    fn update_host_delay(&mut self, delay: Duration, Range { start, end: now }: Range<Duration>) {
+        if now >= self.host_delay_changed_at + HOST_DELAY_HALF_LIFE {
+            (self.host_delay, self.host_delay_changed_at) = (self.host_delay / 2, now);
+        }
+        let host_delay = delay.saturating_sub(self.time_per_entry.mul_f64(MIN_WINDOW));
+        if self.window > MIN_WINDOW {
+            self.min_window_reached_at = now;
+        } else if start >= self.min_window_reached_at && host_delay > self.host_delay {
+            (self.host_delay, self.host_delay_changed_at) = (host_delay.min(MAX_HOST_DELAY), now);
+        }
     }
 
     pub fn record_timeout(&mut self, peer: PublicKey) {

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use handoff_ledger::testing::*;
 use handoff_sync::{Response, SyncStage};
 use handoff_types::*;
@@ -27,6 +29,27 @@ fn node_fetches_blocks_that_are_smaller_than_the_balances_and_the_replay_window(
     cluster.publish_blocks();
     cluster.run_until(2000, Cluster::is_client_current);
     assert_eq!(cluster.installed_count, 0);
+}
+
+#[test]
+fn the_page_after_a_long_one_is_fetched_during_its_execution_and_again_if_it_is_lost() {
+    // The first two would take 1,000 ms without the overlap. After the loss, the pages are short.
+    for (round_trip_ms, execution_ms, is_lost, timeout_ms) in
+        [(200, 300, false, 850), (300, 200, false, 850), (100, 700, true, 5000)]
+    {
+        let mut cluster = Cluster::new(1, round_trip_ms);
+        cluster.execution_delay = Duration::from_millis(execution_ms);
+        // These take two pages.
+        (0..40).for_each(|_| cluster.commit_transfers(1000));
+        cluster.publish_blocks();
+        let mut page_count = 0;
+        cluster.fault = Box::new(move |_, response| {
+            page_count += u32::from(matches!(response, Response::Blocks(_)));
+            (!is_lost || page_count != 2).then_some(response)
+        });
+        cluster.run_until(timeout_ms, Cluster::is_client_current);
+        assert_eq!(cluster.installed_count, 0);
+    }
 }
 
 #[test]

@@ -114,6 +114,17 @@ pub struct Cluster {
     pub client_bytes_per_s: Option<usize>,
     /// Each server's messages that wait for that link, with their untransmitted byte counts.
     link_queues: [VecDeque<(usize, Vec<u8>)>; CLIENT],
+    /// The longest time that the link would have needed for its queued messages.
+    pub max_link_delay: Duration,
+    /// The longest time for which a node waits for a core after it has run. Each wait is random.
+    pub max_scheduling_delay: Duration,
+    /// How long the client's replica takes for each event.
+    pub execution_delay: Duration,
+    /// The events that it is applying, each with the time at which it finishes.
+    pending_events: VecDeque<(Duration, SyncEvent)>,
+    /// When each node runs again.
+    scheduled_at: [Duration; CLIENT + 1],
+    randomness: Randomness,
     pub round_trip: Duration,
     seed: u64,
 }
@@ -141,6 +152,12 @@ impl Cluster {
             in_transit: VecDeque::new(),
             client_bytes_per_s: None,
             link_queues: Default::default(),
+            max_link_delay: Duration::ZERO,
+            max_scheduling_delay: Duration::ZERO,
+            execution_delay: Duration::ZERO,
+            pending_events: VecDeque::new(),
+            scheduled_at: Default::default(),
+            randomness: Randomness::from_seed(seed),
             round_trip: Duration::from_millis(round_trip_ms),
             seed,
         };
@@ -258,10 +275,24 @@ impl Cluster {
         }
     }
 
+    /// Returns whether each node runs in this tick.
+    fn schedule_nodes(&mut self) -> [bool; CLIENT + 1] {
+        self.scheduled_at.each_mut().map(|scheduled_at| {
+            let is_running = *scheduled_at <= self.elapsed;
+            if is_running {
+                let delay = self.max_scheduling_delay * self.randomness.sample_index(101) as u32;
+                *scheduled_at = self.elapsed + delay / 100;
+            }
+            is_running
+        })
+    }
+
     fn run_tick(&mut self) {
-        let now = self.get_time();
-        while let Some((_, sender, recipient, bytes)) =
-            self.in_transit.pop_front_if(|(due, ..)| *due <= now.monotonic)
+        let (now, is_running) = (self.get_time(), self.schedule_nodes());
+        while let Some((_, sender, recipient, bytes)) = (self.in_transit.iter())
+            .take_while(|(due, ..)| *due <= now.monotonic)
+            .position(|(_, _, recipient, _)| is_running[*recipient])
+            .and_then(|index| self.in_transit.remove(index))
         {
             let Node { synchronizer, transport, .. } = &mut self.nodes[recipient];
             let peer = Peer::new([self.identities[sender]]);
@@ -270,7 +301,11 @@ impl Cluster {
                 result => result.unwrap(),
             }
         }
-        let events = self.nodes[CLIENT].synchronizer.take_events();
+        let new_events = self.nodes[CLIENT].synchronizer.take_events().into_iter();
+        let finished_at = self.elapsed + self.execution_delay;
+        self.pending_events.extend(new_events.map(|event| (finished_at, event)));
+        let take_event = || self.pending_events.pop_front_if(|(due, _)| *due <= now.monotonic);
+        let events = Vec::from_iter(std::iter::from_fn(take_event).map(|(_, event)| event));
         let is_report_due = !events.is_empty() || self.elapsed.as_millis().is_multiple_of(100);
         events.into_iter().for_each(|event| self.apply_event(event));
         if is_report_due {
@@ -278,7 +313,7 @@ impl Cluster {
             let Node { synchronizer, ledger, .. } = &mut self.nodes[CLIENT];
             synchronizer.update_head(ledger.get_view(), ledger.get_head(), claimant);
         }
-        for sender in 0..self.nodes.len() {
+        for sender in (0..self.nodes.len()).filter(|index| is_running[*index]) {
             let Node { synchronizer, transport, .. } = &mut self.nodes[sender];
             assert!(synchronizer.handle_timeout(now, transport).unwrap() > now.monotonic);
             transport.sent.retain(|_| !self.silent_nodes.contains(&sender));
@@ -311,6 +346,9 @@ impl Cluster {
         let Some(bytes_per_s) = self.client_bytes_per_s else { return };
         let sender_count = self.link_queues.iter().filter(|queue| !queue.is_empty()).count();
         let share_bytes = bytes_per_s * TICK.as_millis() as usize / 1000 / sender_count.max(1);
+        let queued_bytes: usize = self.link_queues.iter().flatten().map(|(count, _)| count).sum();
+        let link_delay = Duration::from_secs_f64(queued_bytes as f64 / bytes_per_s as f64);
+        self.max_link_delay = self.max_link_delay.max(link_delay);
         let due = self.elapsed + self.round_trip / 2;
         for (sender, queue) in self.link_queues.iter_mut().enumerate() {
             let transmitted = queue.pop_front_if(|(remaining_bytes, _)| {
@@ -336,13 +374,13 @@ impl Cluster {
     }
 }
 
-/// Flips one bit in each response of the servers below `liar_count`. Some no longer decode.
-pub fn build_mutation_fault(liar_count: usize, seed: u64) -> Fault {
+/// Flips one bit in each response of the servers below `faulty_count`. Some no longer decode.
+pub fn build_mutation_fault(faulty_count: usize, seed: u64) -> Fault {
     let mut randomness = Randomness::from_seed(seed);
     Box::new(move |server, response| {
         let mut bytes = encode(&response);
         let offset = randomness.sample_index(bytes.len());
-        bytes[offset] ^= u8::from(server < liar_count) << randomness.sample_index(8);
+        bytes[offset] ^= u8::from(server < faulty_count) << randomness.sample_index(8);
         decode(&bytes).ok()
     })
 }

@@ -2,9 +2,10 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use handoff_ledger::testing::{TestChain, build_parameters};
-use handoff_storage::SUBTREE_LENGTH;
+use handoff_storage::{SUBTREE_LENGTH, SubtreeGap, SubtreePage};
 use handoff_sync::{Archives, PruningPolicy, Response};
 use handoff_types::*;
 
@@ -60,6 +61,13 @@ fn assert_whole_log(cluster: &Cluster) {
     assert!(entries.unwrap().into_iter().eq((0..LOG_SIZE).map(build_entry)));
 }
 
+/// Makes all but 10 entries due for pruning, which no archive confirms.
+fn enable_pruning(cluster: &mut Cluster) {
+    let archives = Archives::Listed(vec!["absent".into()]);
+    let policy = PruningPolicy { retained_log_entries: 10, archives };
+    cluster.nodes[CLIENT].synchronizer.enable_pruning(policy);
+}
+
 /// Returns the number of log entries that each server has sent since this call.
 fn count_sent_entries(cluster: &mut Cluster) -> Rc<RefCell<[usize; CLIENT + 1]>> {
     let counts = Rc::new(RefCell::new([0; CLIENT + 1]));
@@ -91,6 +99,41 @@ fn a_restore_over_a_slow_link_fetches_no_entry_twice() {
     let counts = count_sent_entries(&mut cluster);
     cluster.run_until(30_000, is_restored);
     assert_eq!(counts.borrow().iter().sum::<usize>() as u64, LOG_SIZE);
+}
+
+#[test]
+fn a_restore_keeps_the_queue_of_a_slow_link_short() {
+    // The smallest window takes 400 ms on the slowest link.
+    for (bytes_per_s, round_trip_ms, max_delay_ms) in
+        [(2_500_000, 20, 50), (2_500_000, 100, 120), (250_000, 20, 500)]
+    {
+        let mut cluster = build_cluster(1, round_trip_ms);
+        cluster.client_bytes_per_s = Some(bytes_per_s);
+        // The first page and the initial window do not depend on the link.
+        cluster.run_for(8_000_000_000 / bytes_per_s as u64);
+        cluster.max_link_delay = Duration::ZERO;
+        cluster.run_until(30_000_000_000 / bytes_per_s as u64, is_restored);
+        let delay = cluster.max_link_delay;
+        assert!(delay.as_millis() <= max_delay_ms, "{delay:?} at {bytes_per_s} bytes/s");
+    }
+}
+
+#[test]
+fn a_restore_between_hosts_without_idle_cores_outpaces_the_growth_of_the_log() {
+    for (seed, max_delay_ms, is_pruning, min_entries_per_s) in
+        [(1, 100, false, 30_000), (2, 400, false, 12_000), (3, 400, true, 12_000)]
+    {
+        let mut cluster = build_cluster(seed, 0);
+        if is_pruning {
+            enable_pruning(&mut cluster);
+        }
+        // The lowest latency is measured while the hosts are idle.
+        let counts = count_sent_entries(&mut cluster);
+        cluster.run_until(60_000, |_| counts.borrow().iter().sum::<usize>() > 5000);
+        cluster.max_scheduling_delay = Duration::from_millis(max_delay_ms);
+        cluster.run_until(LOG_SIZE * 1000 / min_entries_per_s, is_restored);
+        assert_whole_log(&cluster);
+    }
 }
 
 #[test]
@@ -134,13 +177,9 @@ fn backfill_takes_what_a_restore_cannot_fetch_from_the_only_archive() {
 }
 
 #[test]
-fn a_pruning_node_restores_nothing_below_its_retention() {
+fn a_pruning_node_restores_the_entries_below_its_retention_at_the_rate_of_backfill() {
     let mut cluster = build_cluster(1, 20);
-    let policy = PruningPolicy {
-        retained_log_entries: 10,
-        archives: Archives::Listed(vec!["absent".into()]),
-    };
-    cluster.nodes[CLIENT].synchronizer.enable_pruning(policy);
+    enable_pruning(&mut cluster);
     let counts = count_sent_entries(&mut cluster);
     cluster.run_until(60_000, |_| counts.borrow().iter().sum::<usize>() > 0);
     cluster.run_for(500);
@@ -161,4 +200,36 @@ fn a_gap_with_more_bytes_than_a_restore_holds_is_closed() {
     cluster.run_until(10 * SEQUENTIAL_DURATION_MS, is_restored);
     let entries = cluster.nodes[CLIENT].storage.history.read_entries(Position(0), usize::MAX);
     assert!(entries.unwrap().into_iter().eq((0..LOG_SIZE).map(build_mixed_entry)));
+}
+
+#[test]
+fn a_joiner_fetches_the_roots_of_many_pruned_subtrees_from_the_only_peer_that_has_them() {
+    const SUBTREE_COUNT: u64 = 70_000;
+    // One batch in each pass would take 3.5 s on the fast link.
+    for (bytes_per_s, timeout_ms) in [(None, 1500), (Some(100_000), 300_000)] {
+        let mut cluster = Cluster::with_chain(TestChain::new(4, build_parameters()), 1, 20);
+        let roots =
+            Vec::from_iter((0..SUBTREE_COUNT).map(|index| merkle::hash_leaf(&encode(&index))));
+        let mut tree = merkle::Frontier::default();
+        let page = SubtreePage { frontier: tree.clone(), roots, right_siblings: Vec::new() };
+        tree.append_leaves(&page.roots);
+        let size = SUBTREE_COUNT * SUBTREE_LENGTH;
+        for history in [0, CLIENT].map(|index| &cluster.nodes[index].storage.history) {
+            let frontier = merkle::Frontier::from_peaks(size, tree.get_peaks().to_vec()).unwrap();
+            history.skip_to(&frontier).unwrap();
+            history.prune_below(Position(size)).unwrap();
+        }
+        let (trusted_count, trusted_root) = (SUBTREE_COUNT, tree.compute_root());
+        let gap = SubtreeGap { indices: 0..SUBTREE_COUNT, trusted_count, trusted_root };
+        cluster.nodes[0].storage.history.insert_subtree_page(&page, &gap).unwrap();
+        cluster.client_bytes_per_s = bytes_per_s;
+        let history = cluster.nodes[CLIENT].storage.history.clone();
+        let find_root = |index: u64| history.read_node(16, (index + 1) * SUBTREE_LENGTH).ok();
+        let sampled_indices = (0..SUBTREE_COUNT).step_by(1000);
+        cluster.run_until(timeout_ms, |_| {
+            sampled_indices.clone().all(|index| find_root(index).is_some())
+        });
+        cluster.run_for(timeout_ms / 10);
+        assert!((0..SUBTREE_COUNT).map(find_root).eq(page.roots.into_iter().map(Some)));
+    }
 }

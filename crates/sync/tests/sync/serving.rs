@@ -39,13 +39,13 @@ fn observers_share_a_rate_limit_that_spares_validators() {
 fn observers_at_one_address_cannot_exhaust_the_rate_limit_for_another() {
     let mut cluster = Cluster::new(1, 10);
     cluster.nodes[0].transport.has_sources = true;
-    let (mut greedy_identity, mut served_counts) = (PublicKey([1; 32]), [0; 2]);
+    let (mut flooding_identity, mut served_counts) = (PublicKey([1; 32]), [0; 2]);
     let is_served = |cluster: &mut Cluster, sender| {
         matches!(request_chunk(cluster, sender, Height(0)), Response::Bytes(_))
     };
     for _ in 0..100 {
-        while is_served(&mut cluster, greedy_identity) {
-            greedy_identity.0[1] = greedy_identity.0[1].wrapping_add(1);
+        while is_served(&mut cluster, flooding_identity) {
+            flooding_identity.0[1] = flooding_identity.0[1].wrapping_add(1);
             served_counts[0] += 1;
         }
         served_counts[1] += usize::from(is_served(&mut cluster, PublicKey([2; 32])));
@@ -77,7 +77,7 @@ fn pins_are_bounded_and_expire() {
 }
 
 #[test]
-fn server_answers_exactly_the_mutated_requests_that_decode() {
+fn server_responds_to_exactly_the_mutated_requests_that_decode() {
     let mut cluster = Cluster::new(1, 10);
     cluster.run_epochs(2);
     let (height, sender) = (cluster.chain.ledger.get_head().height, cluster.identities[1]);

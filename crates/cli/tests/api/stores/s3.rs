@@ -28,7 +28,7 @@ use crate::retention::{enable_pruning, stop_node};
 
 /// The proxy ends a connection after this many bytes from the node, while it cuts uploads.
 const MAX_UPLOAD_BYTES: u64 = 4 << 20;
-/// It is enough for a snapshot offer, and less than one whole chunk of balances.
+/// The limit is enough for a snapshot offer, and less than one whole chunk of balances.
 const MAX_LIMITED_PEER_BYTES: u64 = 128 << 10;
 
 fn read_variable(name: &str) -> Result<String> {

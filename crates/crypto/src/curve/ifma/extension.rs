@@ -5,7 +5,7 @@
 
 use std::arch::x86_64::*;
 
-use blst::{blst_fp2, blst_fp12};
+use blst::{blst_fp2, blst_fp12, blst_fp12_frobenius_map};
 
 use super::field::{Element, Factor, Wide, pack_lanes};
 
@@ -80,57 +80,28 @@ impl Fp2 {
         }
     }
 
-    /// Multiplies by `2^BITS`.
+    /// Takes the lanes in `mask` from `other`.
     #[inline]
     #[target_feature(enable = "avx512f")]
-    pub fn shift<const BITS: u32>(self) -> Self {
-        Self { real: self.real.shift::<BITS>(), imaginary: self.imaginary.shift::<BITS>() }
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512f")]
-    pub fn triple(self) -> Self {
-        self.shift::<1>().add(self)
-    }
-
-    /// Copies one lane to all lanes.
-    #[inline]
-    #[target_feature(enable = "avx512f")]
-    pub fn broadcast(&self, lane: i64) -> Self {
-        self.gather([lane; 8], self)
-    }
-
-    /// Takes lane `k` from `values[k]`.
-    #[inline]
-    #[target_feature(enable = "avx512f")]
-    pub fn assemble<const N: usize>(values: [&Self; N]) -> Self {
-        let Self { mut real, mut imaginary } = *values[0];
-        for (lane, value) in values.into_iter().enumerate().skip(1) {
-            (real, imaginary) =
-                (real.blend(1 << lane, &value.real), imaginary.blend(1 << lane, &value.imaginary));
+    fn blend(self, mask: __mmask8, other: &Self) -> Self {
+        Self {
+            real: self.real.blend(mask, &other.real),
+            imaginary: self.imaginary.blend(mask, &other.imaginary),
         }
-        Self { real, imaginary }
-    }
-
-    /// Returns `left[k]·right[k]` in lane `k`.
-    #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn multiply_each<const N: usize>(left: [&Self; N], right: [&Self; N]) -> Self {
-        Self::assemble(left).to_factor().multiply(&Self::assemble(right).to_factor())
     }
 
     /// Finishes a Karatsuba multiplication from the three products of [`Fp2Factor`] parts.
     #[inline(never)]
     #[target_feature(enable = "avx512f,avx512ifma")]
     fn reduce(real: &Wide, imaginary: &Wide, sum: &Wide) -> Self {
-        Self {
-            real: real.subtract(imaginary).reduce(),
-            imaginary: sum.subtract(real).subtract(imaginary).reduce(),
-        }
+        let [real, imaginary] =
+            Wide::reduce_pair(real.subtract(imaginary), sum.subtract(real).subtract(imaginary));
+        Self { real, imaginary }
     }
 }
 
-/// Coefficients have magnitudes below `3·p`.
+/// Coefficients have magnitudes below `128·p`, so a multiplication can add four of them. A product's
+/// are below `2·p`.
 #[derive(Clone, Copy)]
 pub struct Fp12(Fp2);
 
@@ -144,6 +115,11 @@ const ROTATIONS: [[i64; 8]; 6] = [
     [10, 11, 12, 13, 0, 1, 0, 0],
     [9, 10, 11, 12, 13, 0, 0, 0],
 ];
+
+/// The coefficient of `w^power` in a multiplier is in these lanes, by the lane of the product.
+type Term = (usize, [i64; 8]);
+
+const EVEN_LANES: __mmask8 = 0b01_0101;
 
 impl Fp12 {
     #[target_feature(enable = "avx512f,avx512ifma")]
@@ -163,20 +139,17 @@ impl Fp12 {
         value
     }
 
-    /// Multiplies by `Σ coefficients[k]·w^powers[k]` over the lanes `k`, with two reductions in all.
+    /// Multiplies by the sum of `terms`, with two reductions in all.
     #[inline(never)]
     #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn multiply_sparse(&self, coefficients: &Fp2Factor, powers: &[usize]) -> Self {
+    fn multiply_terms(&self, coefficients: &Fp2Factor, terms: &[Term]) -> Self {
         let (plain, wrapped) = (self.0.to_factor(), self.0.multiply_by_xi().to_factor());
         let sum_products = |part: usize| {
-            let mut sum = Wide::zero();
-            for (lane, &power) in powers.iter().enumerate() {
+            let (mut sum, coefficients) = (Wide::zero(), &coefficients.0[part]);
+            for &(power, lanes) in terms {
                 let rotated = plain.0[part].gather(pack_lanes(ROTATIONS[power]), &wrapped.0[part]);
-                let coefficients = &coefficients.0[part];
-                sum = sum.add_product(
-                    &coefficients.gather(_mm512_set1_epi64(lane as i64), coefficients),
-                    &rotated,
-                );
+                let coefficient = coefficients.gather(pack_lanes(lanes), coefficients);
+                sum = sum.add_product(&coefficient, &rotated);
             }
             sum
         };
@@ -185,7 +158,66 @@ impl Fp12 {
 
     #[target_feature(enable = "avx512f,avx512ifma")]
     pub fn multiply(&self, other: &Self) -> Self {
-        self.multiply_sparse(&other.0.to_factor(), &[0, 1, 2, 3, 4, 5])
+        const TERMS: [Term; 6] =
+            [(0, [0; 8]), (1, [1; 8]), (2, [2; 8]), (3, [3; 8]), (4, [4; 8]), (5, [5; 8])];
+        self.multiply_terms(&other.0.to_factor(), &TERMS)
+    }
+
+    /// Multiplies by a line whose coefficients of `1`, `w²` and `w³` are in lanes 0, 2 and 4.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn multiply_line(&self, line: &Fp2Factor) -> Self {
+        self.multiply_terms(line, &[(0, [0; 8]), (2, [2; 8]), (3, [4; 8])])
+    }
+
+    /// Like [`Fp12::multiply_line`], if the first coefficient is one. The magnitudes grow by `2·p`.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn multiply_normalized_line(&self, line: &Fp2Factor) -> Self {
+        Self(self.multiply_terms(line, &[(2, [2; 8]), (3, [4; 8])]).0.add(self.0))
+    }
+
+    /// With `v = w²`, `(a + b·w)² = (a + b)(a + vb) - ab - vab + 2ab·w`. The even lanes compute the
+    /// first product in `Fp2[v]`, and the odd lanes `ab`. The magnitudes must be below `64·p`.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn square(&self) -> Self {
+        const TERMS: [Term; 3] = [
+            (0, [0, 1, 0, 1, 0, 1, 0, 1]),
+            (2, [2, 3, 2, 3, 2, 3, 2, 3]),
+            (4, [4, 5, 4, 5, 4, 5, 4, 5]),
+        ];
+        // These return, in the even lanes, the odd half of a value and that half times v.
+        let get_odd_half = |value: Fp2| value.gather([1, 1, 3, 3, 5, 5, 1, 1], &value);
+        let get_shifted_half = |value: Fp2| value.gather(ROTATIONS[1], &value.multiply_by_xi());
+        let value = self.0;
+        let left = value.blend(EVEN_LANES, &value.add(get_odd_half(value)));
+        let even_half = value.gather([0, 0, 2, 2, 4, 4, 0, 0], &value);
+        let right = even_half.blend(EVEN_LANES, &value.add(get_shifted_half(value)));
+        let products = Self(left).multiply_terms(&right.to_factor(), &TERMS).0;
+        let even = products.subtract(get_odd_half(products)).subtract(get_shifted_half(products));
+        Self(products.add(products).blend(EVEN_LANES, &even))
+    }
+
+    /// Raises to `p⁶`, which inverts an element of the cyclotomic subgroup.
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    pub fn conjugate(&self) -> Self {
+        Self(self.0.negate(!EVEN_LANES))
+    }
+
+    /// Raises to `p^POWER`.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn apply_frobenius<const POWER: usize>(&self) -> Self {
+        const { assert!(POWER >= 1 && POWER <= 3) };
+        let (value, mut result) = (self.store(), blst_fp12::default());
+        // SAFETY: both pointers are references, and blst has constants for the powers 1 to 3.
+        unsafe { blst_fp12_frobenius_map(&mut result, &value, POWER) };
+        Self::load(&result)
+    }
+
+    /// Brings the magnitudes below `3·p`.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn shrink(&self) -> Self {
+        Self(Fp2 { real: self.0.real.shrink(), imaginary: self.0.imaginary.shrink() })
     }
 
     /// Granger and Scott's squaring, for elements of the cyclotomic subgroup only.
@@ -193,6 +225,8 @@ impl Fp12 {
     /// With `s = w³`, the value is `A + B·w + C·w²` over `Fp2[s]`, and its square is
     /// `(3A² - 2Ā) + (3sC² + 2B̄)·w + (3B² - 2C̄)·w²`. Each of the three squares
     /// `(a + b·s)² = (a + b)(a + ξb) - ab - ξab + 2ab·s` takes two lanes of one multiplication.
+    ///
+    /// A magnitude of `m·p` becomes at most `(2m + 13)·p`.
     #[inline(never)]
     #[target_feature(enable = "avx512f,avx512ifma")]
     pub fn square_cyclotomic(&self) -> Self {
@@ -207,8 +241,7 @@ impl Fp12 {
         let second =
             products.add(twisted).negate(u8::MAX).gather([3, 9, 4, 11, 5, 13, 0, 0], &first);
         let squares = first.add(second);
-        let sum = squares.add(value.negate(0b01_0101));
-        let result = sum.add(sum).add(squares);
-        Self(Fp2 { real: result.real.shrink(), imaginary: result.imaginary.shrink() })
+        let sum = squares.add(value.negate(EVEN_LANES));
+        Self(sum.add(sum).add(squares))
     }
 }

@@ -62,6 +62,7 @@ pub struct Factor([__m512i; 8]);
 #[derive(Clone, Copy)]
 pub struct Wide([__m512i; 16]);
 
+#[inline]
 pub fn pack_lanes(lanes: [i64; LANE_COUNT]) -> __m512i {
     // SAFETY: both types are 64 bytes, and every bit pattern is valid for both.
     unsafe { std::mem::transmute(lanes) }
@@ -303,23 +304,43 @@ impl Wide {
     /// Montgomery reduction.
     #[inline(always)]
     pub fn reduce(mut self) -> Element {
+        for_each_limb!(i, { self.eliminate_limb(i) });
+        self.get_high_half()
+    }
+
+    /// Interleaves two reductions, since each is a chain of dependent instructions.
+    #[inline(always)]
+    pub fn reduce_pair(mut first: Self, mut second: Self) -> [Element; 2] {
+        for_each_limb!(i, {
+            first.eliminate_limb(i);
+            second.eliminate_limb(i);
+        });
+        [first.get_high_half(), second.get_high_half()]
+    }
+
+    /// Adds the multiple of `p` that makes limb `index` zero.
+    #[inline(always)]
+    fn eliminate_limb(&mut self, index: usize) {
         // SAFETY: as in `accumulate`.
         unsafe {
-            let mut result = Element::zero();
-            for_each_limb!(i, {
-                let quotient = _mm512_madd52lo_epu64(
-                    _mm512_setzero_si512(),
-                    self.0[i],
-                    _mm512_set1_epi64(NEGATIVE_INVERSE),
-                );
-                for_each_limb!(j, {
-                    self.accumulate(i + j, quotient, _mm512_set1_epi64(MODULUS[j]))
-                });
-                self.0[i + 1] = _mm512_add_epi64(self.0[i + 1], _mm512_srai_epi64::<52>(self.0[i]));
-            });
-            for_each_limb!(i, { result.0[i] = self.0[i + 8] });
-            result.propagate_carries()
+            let inverse = _mm512_set1_epi64(NEGATIVE_INVERSE);
+            let quotient = _mm512_madd52lo_epu64(_mm512_setzero_si512(), self.0[index], inverse);
+            // The low product would only round the limb up to a multiple of 2^52.
+            let rounded = _mm512_add_epi64(self.0[index], _mm512_set1_epi64(LIMB_MASK));
+            let next = _mm512_add_epi64(self.0[index + 1], _mm512_srai_epi64::<52>(rounded));
+            self.0[index + 1] =
+                _mm512_madd52hi_epu64(next, quotient, _mm512_set1_epi64(MODULUS[0]));
+            for_each_limb!(j, {
+                self.accumulate(index + j, quotient, _mm512_set1_epi64(MODULUS[j]))
+            }, 1 2 3 4 5 6 7);
         }
+    }
+
+    #[inline(always)]
+    fn get_high_half(&self) -> Element {
+        let [_, _, _, _, _, _, _, _, limbs @ ..] = self.0;
+        // SAFETY: as in `accumulate`.
+        unsafe { Element(limbs).propagate_carries() }
     }
 }
 

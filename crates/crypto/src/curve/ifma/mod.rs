@@ -2,7 +2,8 @@
 //!
 //! [`Backend`] is the only entry point. Each of its functions has a counterpart built on `blst`,
 //! which runs on other processors and which the tests compare it with. Only
-//! [`Backend::multiply_pairs`] is constant-time, so no secret may reach any other.
+//! [`Backend::multiply_pairs`] and [`Backend::multiply_secret`] are constant-time, so no secret may
+//! reach any other.
 
 /// Repeats `$body` for the limb indices 0 to 7, so that limbs stay in registers.
 macro_rules! for_each_limb {
@@ -17,11 +18,14 @@ macro_rules! for_each_limb {
     };
 }
 
+mod endomorphism;
 mod extension;
 mod field;
 mod lines;
+mod packed;
 mod pairing;
 mod point;
+mod single_point;
 
 use blst::{blst_fp, blst_fp12};
 use handoff_ed25519::SimdLimit;
@@ -69,6 +73,18 @@ impl Backend {
     ) {
         // SAFETY: `self` proves the target features.
         unsafe { point::multiply_pairs(base_terms, terms, products) }
+    }
+
+    /// See [`G1::multiply_secret`].
+    pub fn multiply_secret(self, point: &G1, scalar: &Scalar) -> G1 {
+        // SAFETY: `self` proves the target features.
+        unsafe { single_point::multiply_secret(point, scalar) }
+    }
+
+    /// See [`G1::check_subgroup`].
+    pub fn check_subgroup(self, point: &G1) -> bool {
+        // SAFETY: `self` proves the target features.
+        unsafe { single_point::check_subgroup(point) }
     }
 
     /// Returns the same value as the portable `multiply_pairings`.

@@ -6,6 +6,7 @@ use std::arch::x86_64::*;
 use blst::{blst_fp, blst_p1};
 use zeroize::Zeroizing;
 
+use super::endomorphism::{HALF_WINDOW_COUNT, get_cube_root, recode_halves};
 use super::field::{Element, Factor, LANE_COUNT, pack_lanes};
 use crate::curve::digits::{TABLE_SIZE, WINDOW_BITS, WINDOW_COUNT, recode_scalar};
 use crate::curve::{G1, G1Affine, Scalar};
@@ -149,7 +150,7 @@ impl Table {
 /// a masked load, which a processor may skip.
 #[inline]
 #[target_feature(enable = "avx512f")]
-fn expand_mask(mask: __mmask8) -> __m512i {
+pub fn expand_mask(mask: __mmask8) -> __m512i {
     std::hint::black_box(_mm512_maskz_set1_epi64(mask, -1))
 }
 
@@ -159,6 +160,19 @@ fn recode(scalars: &[Scalar]) -> Zeroizing<[[i64; LANE_COUNT]; WINDOW_COUNT]> {
     for (lane, scalar) in scalars.iter().enumerate() {
         for (window, digit) in windows.iter_mut().zip(recode_scalar(scalar).iter()) {
             window[lane] = *digit;
+        }
+    }
+    windows
+}
+
+/// Returns the digits of both halves of up to eight scalars, by window.
+fn recode_split(scalars: &[Scalar]) -> Zeroizing<[[[i64; LANE_COUNT]; 2]; HALF_WINDOW_COUNT]> {
+    let mut windows = Zeroizing::new([[[0; LANE_COUNT]; 2]; HALF_WINDOW_COUNT]);
+    for (lane, scalar) in scalars.iter().enumerate() {
+        for (half, digits) in recode_halves(scalar).iter().enumerate() {
+            for (window, digit) in windows.iter_mut().zip(digits.iter()) {
+                window[half][lane] = *digit;
+            }
         }
     }
     windows
@@ -205,7 +219,7 @@ pub fn multiply_each(points: &[G1Affine], scalars: &[Scalar]) -> Vec<G1> {
     results
 }
 
-/// Sets `products[i]` to `base_scalars[i]·base + scalars[i]·points[i]`, with shared doublings. No
+/// Sets `products[i]` to `base_scalars[i]·base + scalars[i]·points[i]`, for subgroup elements. No
 /// branch or memory address depends on a scalar.
 #[target_feature(enable = "avx512f,avx512ifma")]
 pub fn multiply_pairs(
@@ -214,13 +228,17 @@ pub fn multiply_pairs(
     products: &mut [G1],
 ) {
     let base_table = Table::new(&[base; LANE_COUNT]);
+    let cube_root = Element::load([get_cube_root(); LANE_COUNT]).to_factor();
     for (index, products) in products.chunks_mut(LANE_COUNT).enumerate() {
         let range = index * LANE_COUNT..index * LANE_COUNT + products.len();
         let (table, mut sum) = (Table::new(&points[range.clone()]), Points::load(&[]));
-        let (base_digits, digits) = (recode(&base_scalars[range.clone()]), recode(&scalars[range]));
-        for (base_digits, digits) in base_digits.iter().zip(digits.iter()).rev() {
+        let (base_digits, digits) =
+            (recode_split(&base_scalars[range.clone()]), recode_split(&scalars[range]));
+        for ([base_low, base_high], [low, high]) in base_digits.iter().zip(digits.iter()).rev() {
+            let mut high_sum = base_table.select(base_high).add(&table.select(high));
+            high_sum.x = high_sum.x.to_factor().multiply(&cube_root);
             sum.shift_window();
-            sum = sum.add(&base_table.select(base_digits)).add(&table.select(digits));
+            sum = sum.add(&base_table.select(base_low)).add(&table.select(low)).add(&high_sum);
         }
         products.copy_from_slice(&sum.store()[..products.len()]);
     }

@@ -6,5 +6,6 @@ mod checkpoints;
 mod cpu_shortage;
 pub mod faults;
 pub mod handoffs;
+mod prediction;
 mod readiness;
 mod small_validators;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use handoff_types::{CommittedBlocks, Peer, PublicKey, Randomness, ValidatorSet};
+use handoff_types::{Backoff, CommittedBlocks, Peer, PublicKey, Randomness, ValidatorSet};
 
 use super::{FormerSources, LagMeter, RENEWAL_INTERVAL, Role};
 use crate::replica::progress::sample_peer;
@@ -13,8 +13,8 @@ use crate::{Host, Message};
 
 /// A node subscribes to the nearest of this many sampled peers.
 const SAMPLE_COUNT: usize = 48;
-/// A follower looks for a much nearer upstream after this long, at first.
-const IMPROVEMENT_DELAY: Duration = Duration::from_secs(1);
+/// A follower looks for a much nearer upstream after this long.
+const IMPROVEMENT_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(64));
 const MIN_IMPROVEMENT: Duration = Duration::from_millis(15);
 /// For this long, a node accepts the pages of a failed upstream, and has no backup if its own link
 /// may have been the cause.
@@ -134,7 +134,7 @@ impl Upstreams {
             (self.started_at, self.lag) = (now, LagMeter::default());
             self.lag.measure_growth(progress.chain_time_ms, now);
         }
-        let delay = IMPROVEMENT_DELAY * (1 << self.failed_improvement_count.min(6));
+        let delay = IMPROVEMENT_BACKOFF.get_delay(self.failed_improvement_count);
         // After a failure of all, a single sample keeps near Byzantine peers from holding this node.
         let sample_count = if have_all_failed { 1 } else { SAMPLE_COUNT };
         for index in 0..=usize::from(needs_backup) {

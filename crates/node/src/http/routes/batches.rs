@@ -1,5 +1,14 @@
 //! Batch submission. A node admits or refuses the new transfers of a batch together, so that a
 //! refusal waits for no commit.
+//!
+//! A full queue refuses a whole batch with one 429, unless the batch's senders have little in the
+//! queue. A batch gets a result for each transaction instead if it has a stake change or a
+//! committed, pending or expired transaction, if it exceeds the whole queue, or if a sender cannot
+//! pay for all of its transfers. `retry_after_ms` is a quarter of the time that the pending
+//! transactions need to commit, so the queue is not empty when the client returns.
+//!
+//! A binary transaction that does not decode gets its own error: `invalid_transaction` if a field
+//! is above its limit, and otherwise `invalid_request`.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -21,7 +30,7 @@ use crate::http::request::{Query, is_binary, parse_json, read_body};
 use crate::http::response::build_binary_response;
 use crate::http::shares::RequestClass;
 use crate::http::{Api, ApiState, Error, Result};
-use crate::intake::Reservation;
+use crate::refusal_predictor::Reservation;
 use crate::submissions::Submission;
 
 /// Estimates the length of a batch that has not been parsed.
@@ -184,7 +193,7 @@ impl Api {
     ) -> Result<Option<Reservation<'_>>> {
         let (submissions, now) = (&self.node.clients.submissions, Instant::now());
         let status = self.node.get_replica_status();
-        let is_stale = !status.is_current && submissions.intake.has_stale_refusal(now);
+        let is_stale = !status.is_current && submissions.refusal_predictor.has_stale_refusal(now);
         // The replay window is in memory. A look-up in the history would cost more than a verification.
         let is_refusable = |hashed: &HashedTransaction| {
             let (id, state) = (hashed.get_id(), &status.head_state);
@@ -204,7 +213,12 @@ impl Api {
             self.describe_stale_submission()
         } else {
             let (length, queued_count) = (transactions.len(), submissions.count_unresolved());
-            match submissions.intake.reserve_capacity(length, queued_count, list_senders, now) {
+            match submissions.refusal_predictor.reserve_capacity(
+                length,
+                queued_count,
+                list_senders,
+                now,
+            ) {
                 None => self.delay_submission(describe_full_queue()),
                 reservation => return Ok(reservation),
             }

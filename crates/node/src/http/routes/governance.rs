@@ -21,7 +21,8 @@ fn describe_governance(state: &Snapshot) -> GovernanceInfo {
         let handoff_staking::OpenProposal { proposal, voters, stake, expires_at_ms } = open;
         OpenProposal { proposal, voters, stake, expires_at_ms }
     };
-    let late_since_ms = summary.late_at_ms.filter(|it| state.get_head().timestamp_ms >= *it);
+    let late_since_ms =
+        summary.late_at_ms.filter(|late_ms| state.get_head().timestamp_ms >= *late_ms);
     GovernanceInfo {
         epoch: view.get_epoch(),
         parameters: state.get_parameters().clone(),

@@ -1,4 +1,7 @@
 //! The heartbeat stream. It shares a thread with the responses of its connection, so it stops when they stop.
+//!
+//! The interval is 20 ms, or 100 ms with `shared_cores` and at least 100 genesis validators. While
+//! `forwarding_ms` exceeds 100 and a stream is open, an idle node measures it again with barriers.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -20,15 +23,21 @@ const STREAM_HEADERS: [(&str, &str); 2] =
 impl Api {
     fn build_heartbeat(&self) -> Heartbeat {
         let uptime_ms = self.started_at.elapsed().as_millis() as u64;
-        let (height, forwarding_ms) = self.node.read_replica_status(|status| {
+        let (height, forwarding_ms, lag_ms) = self.node.read_replica_status(|status| {
             let forwarding_ms = status.stream_gauges.get_forwarding_ms();
             // Clients may avoid this node, and then no transaction of theirs renews the figure.
             if forwarding_ms > Some(FORWARDING_MARGIN_MS) {
                 status.stream_gauges.request_measurement();
             }
-            (status.head.height.0, forwarding_ms)
+            (status.head.height.0, forwarding_ms, status.stream_gauges.get_lag().as_millis() as u64)
         });
-        Heartbeat { uptime_ms, height, interval_ms: self.heartbeat_interval_ms, forwarding_ms }
+        Heartbeat {
+            uptime_ms,
+            height,
+            interval_ms: self.heartbeat_interval_ms,
+            forwarding_ms,
+            lag_ms,
+        }
     }
 }
 

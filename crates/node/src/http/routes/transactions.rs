@@ -1,4 +1,8 @@
 //! Submission, and the status of a transaction id.
+//!
+//! A node that is not current refuses submissions with `stale`. It admits them for up to 10 s
+//! longer while a quorum responds and no validator is ahead of it, as when the quorum waits for a
+//! slow disk.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -21,7 +21,7 @@ struct Refusals {
 }
 
 #[derive(Default)]
-pub(crate) struct Intake {
+pub(crate) struct RefusalPredictor {
     refusals: Mutex<Refusals>,
     /// The transfers that have a [`Reservation`].
     reserved_count: AtomicUsize,
@@ -29,17 +29,17 @@ pub(crate) struct Intake {
 
 /// Counts transfers as queued during their verification.
 pub(crate) struct Reservation<'a> {
-    intake: &'a Intake,
+    predictor: &'a RefusalPredictor,
     count: usize,
 }
 
 impl Drop for Reservation<'_> {
     fn drop(&mut self) {
-        self.intake.reserved_count.fetch_sub(self.count, Ordering::Relaxed);
+        self.predictor.reserved_count.fetch_sub(self.count, Ordering::Relaxed);
     }
 }
 
-impl Intake {
+impl RefusalPredictor {
     pub fn record_full_queue(&self, queue: FullQueue, now: Instant) {
         self.refusals.lock().full_queue = Some((now, Arc::new(queue)));
     }
@@ -68,7 +68,7 @@ impl Intake {
         now: Instant,
     ) -> Option<Reservation<'_>> {
         let queued_count = queued_count + self.reserved_count.fetch_add(length, Ordering::Relaxed);
-        let reservation = Reservation { intake: self, count: length };
+        let reservation = Reservation { predictor: self, count: length };
         let Some(queue) = self.find_full_queue(now) else { return Some(reservation) };
         let has_capacity =
             |count| queued_count == 0 || queued_count + count <= queue.max_pending_count;
@@ -91,18 +91,18 @@ mod tests {
     const HEAVY_SENDER: AccountId = PublicKey([1; 32]);
     const LIGHT_SENDER: AccountId = PublicKey([2; 32]);
 
-    fn create_full_intake(now: Instant) -> Intake {
+    fn create_full_predictor(now: Instant) -> RefusalPredictor {
         let sender_counts = [(HEAVY_SENDER, 990), (LIGHT_SENDER, 10)].into_iter().collect();
-        let intake = Intake::default();
+        let predictor = RefusalPredictor::default();
         let queue = FullQueue { max_pending_count: 1000, max_light_count: 250, sender_counts };
-        intake.record_full_queue(queue, now);
-        intake
+        predictor.record_full_queue(queue, now);
+        predictor
     }
 
     #[test]
     fn a_full_queue_takes_only_light_batches_and_those_without_new_transfers() {
         let now = Instant::now();
-        let intake = create_full_intake(now);
+        let predictor = create_full_predictor(now);
         for (senders, is_expected) in [
             (vec![HEAVY_SENDER; 2], false),
             (vec![LIGHT_SENDER, HEAVY_SENDER], false),
@@ -110,7 +110,7 @@ mod tests {
             (vec![LIGHT_SENDER; 240], true),
             (Vec::new(), true),
         ] {
-            let reservation = intake.reserve_capacity(500, 1000, || senders.clone(), now);
+            let reservation = predictor.reserve_capacity(500, 1000, || senders.clone(), now);
             assert_eq!(reservation.is_some(), is_expected, "{} senders", senders.len());
         }
     }
@@ -118,9 +118,9 @@ mod tests {
     #[test]
     fn a_batch_counts_during_its_verification() {
         let now = Instant::now();
-        let intake = create_full_intake(now);
+        let predictor = create_full_predictor(now);
         let reserve_capacity =
-            || intake.reserve_capacity(100, 850, || vec![HEAVY_SENDER; 100], now);
+            || predictor.reserve_capacity(100, 850, || vec![HEAVY_SENDER; 100], now);
         let first = reserve_capacity();
         assert!(first.is_some() && reserve_capacity().is_none());
         drop(first);
@@ -131,12 +131,12 @@ mod tests {
     #[test]
     fn a_refusal_applies_for_1_s() {
         let start = Instant::now();
-        let intake = create_full_intake(start);
-        intake.record_stale_refusal(start);
+        let predictor = create_full_predictor(start);
+        predictor.record_stale_refusal(start);
         for (age_ms, is_expected) in [(999, true), (1000, false)] {
             let now = start + Duration::from_millis(age_ms);
-            let reservation = intake.reserve_capacity(2, 1000, || vec![HEAVY_SENDER; 2], now);
-            assert_eq!([reservation.is_none(), intake.has_stale_refusal(now)], [is_expected; 2]);
+            let reservation = predictor.reserve_capacity(2, 1000, || vec![HEAVY_SENDER; 2], now);
+            assert_eq!([reservation.is_none(), predictor.has_stale_refusal(now)], [is_expected; 2]);
         }
     }
 }

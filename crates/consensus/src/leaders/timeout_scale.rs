@@ -12,7 +12,7 @@ use crate::condition::NetworkCondition;
 const MAX_DOUBLINGS: u64 = 6;
 
 #[derive(Clone, Copy)]
-pub(crate) struct Backoff {
+pub(crate) struct TimeoutScale {
     pub factor: u32,
     /// The factor with which the term began. The inclusion bound uses it, since an overloaded leader
     /// commits empty blocks quickly, and its successor would start with a larger backlog.
@@ -24,14 +24,14 @@ pub(crate) struct Backoff {
     commit_delay: Duration,
 }
 
-impl Default for Backoff {
+impl Default for TimeoutScale {
     fn default() -> Self {
         let (last_timely_commit_at, commit_delay) = Default::default();
         Self { factor: 1, initial_factor: 1, last_timely_commit_at, commit_delay }
     }
 }
 
-impl Backoff {
+impl TimeoutScale {
     /// The factor doubles at the third consecutive timeout, and then at every second, since a faulty
     /// leader can cause two by handing over a term that has not committed. Such terms time out
     /// together, so the timeouts also stay within half of the stall's duration.
@@ -76,7 +76,7 @@ fn compute_factor(duration: Duration, timeout: Duration) -> u32 {
 mod tests {
     use handoff_types::Parameters;
 
-    use super::{Backoff, Duration, NetworkCondition};
+    use super::{Duration, NetworkCondition, TimeoutScale};
     use crate::TuningProfile;
 
     fn create_condition() -> NetworkCondition {
@@ -89,11 +89,16 @@ mod tests {
         for (timeout_count, stall_in_timeouts, expected_factor) in
             [(5, 2, 1), (5, 3, 2), (5, 100, 4), (13, 20, 10), (13, 200, 64), (2, 100, 1)]
         {
-            let mut backoff =
-                Backoff { last_timely_commit_at: Some(Duration::ZERO), ..Backoff::default() };
+            let mut timeout_scale = TimeoutScale {
+                last_timely_commit_at: Some(Duration::ZERO),
+                ..TimeoutScale::default()
+            };
             let now = stall_in_timeouts * condition.get_base_timeout();
-            backoff.start_term(&condition, timeout_count, now);
-            assert_eq!(backoff.factor, expected_factor, "{timeout_count} timeouts in {now:?}");
+            timeout_scale.start_term(&condition, timeout_count, now);
+            assert_eq!(
+                timeout_scale.factor, expected_factor,
+                "{timeout_count} timeouts in {now:?}"
+            );
         }
     }
 
@@ -101,13 +106,17 @@ mod tests {
     fn a_commit_lowers_the_backoff_to_what_it_needs_except_for_the_inclusion_bound() {
         let condition = create_condition();
         for (delay_ms, expected_factor) in [(10, 1), (300, 3), (5000, 4)] {
-            let (mut backoff, delay) = (Backoff::default(), Duration::from_millis(delay_ms));
-            backoff.start_term(&condition, 5, Duration::ZERO);
-            backoff.record_commit_delay(delay);
-            backoff.record_progress(&condition, delay);
-            assert_eq!((backoff.factor, backoff.initial_factor), (expected_factor, 4));
-            backoff.start_term(&condition, 0, delay);
-            assert_eq!(backoff.factor, expected_factor, "the term after a commit of {delay:?}");
+            let (mut timeout_scale, delay) =
+                (TimeoutScale::default(), Duration::from_millis(delay_ms));
+            timeout_scale.start_term(&condition, 5, Duration::ZERO);
+            timeout_scale.record_commit_delay(delay);
+            timeout_scale.record_progress(&condition, delay);
+            assert_eq!((timeout_scale.factor, timeout_scale.initial_factor), (expected_factor, 4));
+            timeout_scale.start_term(&condition, 0, delay);
+            assert_eq!(
+                timeout_scale.factor, expected_factor,
+                "the term after a commit of {delay:?}"
+            );
         }
     }
 }

@@ -1,15 +1,17 @@
-//! The exception to P4: a proposal takes effect exactly when more than 2/3 of stake has voted for it.
+//! Owners, operators and votes. A proposal passes exactly when more than 2/3 of stake has voted for it.
 
 use std::collections::BTreeMap;
 
-use handoff_types::{AccountId, Epoch, Feature, LogEntry, Parameters, Proposal, Stake};
+use handoff_types::{
+    AccountId, Epoch, Feature, LogEntry, Parameters, Proposal, ProtocolVersion, Stake,
+};
 
-use crate::history::EpochRecord;
+use crate::Members;
 
 const VOTE_LIFETIME_MS: u64 = 7 * 24 * 60 * 60 * 1000;
 const MAX_VOTES_PER_OWNER: usize = 8;
 
-pub(super) struct GovernanceModel {
+pub(crate) struct GovernanceModel {
     /// The parameters from each epoch on.
     parameters: BTreeMap<Epoch, Parameters>,
     /// The owner, the proposal and the timestamp of each vote, oldest first.
@@ -88,15 +90,16 @@ impl GovernanceModel {
         self.votes.extract_if(.., |vote| vote.0 == *owner && vote.1 == *proposal).count() > 0
     }
 
-    /// Records the vote in `entry`, and returns whether it passes `proposal` in the epoch of `record`.
+    /// Records the vote in `entry`, and returns whether it passes `proposal` among `members`.
     pub fn add_vote(
         &mut self,
         entry: &LogEntry,
         proposal: &Proposal,
-        record: &EpochRecord,
+        members: &Members,
+        protocol_version: ProtocolVersion,
     ) -> bool {
         let owner = entry.transaction.body.sender;
-        let stakes: BTreeMap<_, _> = (record.validators.iter())
+        let stakes: BTreeMap<_, _> = (members.values())
             .map(|member| (self.get_owner(entry.epoch, member.account), u128::from(member.stake.0)))
             .collect();
         let find_stake = |owner: &AccountId| stakes.get(owner);
@@ -106,7 +109,7 @@ impl GovernanceModel {
                 && entry.timestamp_ms < timestamp_ms + VOTE_LIFETIME_MS
                 && !matches!(proposal, Proposal::Drop { epoch, .. } if *epoch <= entry.epoch)
         });
-        let has_two_limits = record.protocol_version.has_feature(Feature::ValidatorProfiles);
+        let has_two_limits = protocol_version.has_feature(Feature::ValidatorProfiles);
         let shares_limit = |(voter, other, _): &(AccountId, Proposal, u64)| {
             *voter == owner && (!has_two_limits || other.is_emergency() == proposal.is_emergency())
         };

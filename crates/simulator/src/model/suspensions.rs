@@ -3,24 +3,20 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use handoff_staking_model::StakingModel;
 use handoff_types::limits::MAX_SUSPENSIONS_PER_EPOCH;
 use handoff_types::{
-    AccountId, Epoch, MAX_LANDMARK_COUNT, Parameters, Placement, UNKNOWN_ROUND_TRIP_MS, Validator,
-    ValidatorSet,
+    AccountId, Epoch, MAX_LANDMARK_COUNT, Placement, UNKNOWN_ROUND_TRIP_MS, Validator, ValidatorSet,
 };
 
 #[derive(Default)]
-pub struct SuspensionRecord {
-    /// The suspended validators.
-    pub members: BTreeMap<AccountId, Validator>,
+pub(crate) struct InactivityRecord {
     /// The epochs in which each current validator was unreachable, since a placement last reached it.
-    pub(crate) inactive_epochs: BTreeMap<AccountId, BTreeSet<Epoch>>,
-    /// The pending validators with an accepted change since the latest freeze.
-    pub(crate) changed_accounts: BTreeSet<AccountId>,
+    pub inactive_epochs: BTreeMap<AccountId, BTreeSet<Epoch>>,
 }
 
-impl SuspensionRecord {
-    pub(crate) fn apply_placement(
+impl InactivityRecord {
+    pub fn apply_placement(
         &mut self,
         epoch: Epoch,
         validators: &ValidatorSet,
@@ -42,15 +38,15 @@ impl SuspensionRecord {
         }
     }
 
-    /// Moves the validators that the freeze of `epoch` suspends out of `pending_set`, and returns
-    /// their accounts in increasing order. `parameters` are those of the next epoch.
-    pub(crate) fn apply_freeze(
+    /// Returns the accounts that the freeze of `epoch` suspends, in increasing order, and resets their counts.
+    pub fn take_suspended(
         &mut self,
-        (epoch, validators): (Epoch, &ValidatorSet),
-        parameters: &Parameters,
-        pending_set: &mut BTreeMap<AccountId, Validator>,
+        epoch: Epoch,
+        validators: &ValidatorSet,
+        staking: &StakingModel,
     ) -> Vec<AccountId> {
-        let changed_accounts = std::mem::take(&mut self.changed_accounts);
+        let (parameters, pending_set) =
+            (staking.get_parameters(epoch.next()), staking.get_pending_members());
         let min_epoch_count = parameters.max_inactive_epochs as usize;
         if min_epoch_count == 0 {
             return Vec::new();
@@ -60,9 +56,9 @@ impl SuspensionRecord {
         let is_due = |member: &&Validator| {
             let epochs = self.inactive_epochs.get(&member.account);
             epochs.is_some_and(|epochs| epochs.len() >= min_epoch_count && epochs.contains(&epoch))
-                && !changed_accounts.contains(&member.account)
+                && !staking.has_changed(&member.account)
         };
-        let mut candidates: Vec<_> = pending_set.values().filter(is_due).cloned().collect();
+        let mut candidates: Vec<_> = pending_set.values().filter(is_due).collect();
         candidates.sort_by_key(|member| (Reverse(member.stake), member.account));
         let total_stake: u64 = pending_set.values().map(|member| member.stake.0).sum();
         let (mut accounts, mut suspended_stake) = (BTreeSet::new(), 0);
@@ -70,13 +66,11 @@ impl SuspensionRecord {
             let stake = suspended_stake + member.stake.0;
             if (6 * stake <= total_stake || (accounts.is_empty() && 3 * stake < total_stake))
                 && accounts.len() < MAX_SUSPENSIONS_PER_EPOCH
-                && pending_set.len() > parameters.min_validators.into()
+                && pending_set.len() - accounts.len() > parameters.min_validators.into()
             {
                 suspended_stake = stake;
                 accounts.insert(member.account);
-                pending_set.remove(&member.account);
                 self.inactive_epochs.remove(&member.account);
-                self.members.insert(member.account, member);
             }
         }
         accounts.into_iter().collect()
