@@ -114,6 +114,8 @@ define_features! {
         ValidatorProfiles,
         /// A freeze suspends the validators that were unreachable in `max_inactive_epochs` epochs.
         Suspension,
+    }
+    V7 {
         /// While the quorum needs a slow disk, the validators' locks complete a read barrier before its commit.
         LockQueries,
     }

@@ -36,9 +36,11 @@ impl ProtocolVersion {
     pub const V5: Self = Self(5);
     /// Release 0.6.0.
     pub const V6: Self = Self(6);
+    /// Release 0.7.0.
+    pub const V7: Self = Self(7);
 
     /// The newest version that this program implements. [`VersionRange::SUPPORTED`] follows from it.
-    pub const NEWEST: Self = Self::V6;
+    pub const NEWEST: Self = Self::V7;
 
     /// No program speaks an earlier version, although their blocks still replay.
     pub const OLDEST_SPOKEN: Self = Self::V5;
@@ -77,10 +79,13 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// The range of this program. Protocol code takes a range as an argument instead, so that the
-    /// simulator can mix programs.
-    pub const SUPPORTED: Self = Self::ending_at(ProtocolVersion::NEWEST);
+    /// simulator can mix programs. It begins at the version under which a data directory of 0.5.0 or
+    /// an earlier release continues.
+    pub const SUPPORTED: Self =
+        Self { oldest: ProtocolVersion::OLDEST_SPOKEN, newest: ProtocolVersion::NEWEST };
 
-    /// Returns the range of a program that implements `newest`: that version and the one before it.
+    /// Returns the least that a program which implements `newest` speaks: that version and the one
+    /// before it.
     pub const fn ending_at(newest: ProtocolVersion) -> Self {
         let has_predecessor = newest.0 > ProtocolVersion::OLDEST_SPOKEN.0;
         let oldest = if has_predecessor { ProtocolVersion(newest.0 - 1) } else { newest };
