@@ -95,8 +95,11 @@ impl<'a> Reader<'a> {
     }
 
     fn handle_ciphertext(&mut self, mut ciphertext: &[u8]) -> io::Result<()> {
-        self.connection.liveness.lock().record_arrival();
-        self.connection.unacknowledged_message_count.store(0, Relaxed);
+        // This node's own close of a silent connection also ends the stream.
+        if !ciphertext.is_empty() {
+            self.connection.liveness.lock().record_arrival();
+            self.connection.unacknowledged_message_count.store(0, Relaxed);
+        }
         let mut messages = MESSAGES.take();
         let mut wire = self.connection.wire.lock();
         loop {
@@ -188,5 +191,35 @@ impl<'a> Reader<'a> {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use handoff_signer::Keyring;
+    use handoff_types::ChainId;
+
+    use super::*;
+    use crate::dialer::dial_addresses;
+    use crate::{Network, Settings};
+
+    #[tokio::test]
+    async fn the_end_of_the_stream_does_not_count_as_an_arrival() {
+        let [server, client] = [1, 2].map(|seed| {
+            let keyring = Keyring::from_seeds(&[[seed; 32]]);
+            let defaults =
+                Settings::new(ChainId::from_name("test"), keyring, ([127, 0, 0, 1], 0).into());
+            Network::start(Settings { max_observers: 1, ..defaults }, drop).unwrap()
+        });
+        let address = server.get_local_address().to_string();
+        let (session, _) = dial_addresses(&client.mesh, &address, None).await.unwrap().unwrap();
+        let connection = Connection::new(session);
+        connection.close("the peer is silent");
+        io::copy(&mut &*SockRef::from(&connection.socket), &mut io::sink()).ok();
+
+        connection.liveness.lock().is_suspected = true;
+        let result = Reader::new(&client.mesh, &connection).read_socket(READ_BUFFER_BYTES);
+        assert_eq!(result.unwrap_err().kind(), ErrorKind::UnexpectedEof);
+        assert!(connection.liveness.lock().is_suspected);
     }
 }
