@@ -25,11 +25,13 @@ interface Gateway {
   editResponse?: (path: string, body: Record<string, unknown>) => void;
 }
 
-/** A test host with less than 10% of its disk free would otherwise never show "Ready". */
-function omitDiskWarning(path: string, body: Record<string, unknown>): void {
+/** Matches the warnings about the host's disks, memory and other limited resources. */
+const HOST_WARNING = /^the data directory's disk has |^\d+ of the \d+ .* are in use: /;
+
+/** A test host that is short of any resource would otherwise never show "Ready". */
+function omitHostWarnings(path: string, body: Record<string, unknown>): void {
   if (path.split("?")[0] !== "/v1/status") return;
-  const isDiskWarning = (warning: string) => warning.startsWith("the data directory's disk has");
-  body.warnings = (body.warnings as string[]).filter((warning) => !isDiskWarning(warning));
+  body.warnings = (body.warnings as string[]).filter((warning) => !HOST_WARNING.test(warning));
 }
 
 async function openPage(context: TestContext, gateway: Gateway): Promise<Page> {
@@ -132,7 +134,7 @@ async function checkLayouts(page: Page, name: string): Promise<void> {
 test("the page shows keys, validators, past epochs and changes", TEST_OPTIONS, async (context) => {
   const devnet = await startDevnet(context, "--epoch-seconds 2 --rate 50");
   const [{ api_url: targetUrl, account, owner_key: ownerKey }] = devnet.nodes;
-  const page = await openPage(context, { targetUrl, editResponse: omitDiskWarning });
+  const page = await openPage(context, { targetUrl, editResponse: omitHostWarnings });
   const stake = Number(await runCommand(devnet, "status --field total_stake")) / 4;
   const change = `validator set-stake --owner-key ${ownerKey} --stake ${Math.floor(stake) + 7}`;
   const epoch = Number(await runCommand(devnet, `${change} --field effective_epoch`));
@@ -199,7 +201,7 @@ test("the page names the validators that stop the chain", TEST_OPTIONS, async (c
   const { nodes } = await startDevnet(context, "--epoch-seconds 600 --rate 200");
   const page = await openPage(context, {
     targetUrl: nodes[0].api_url,
-    editResponse: omitDiskWarning,
+    editResponse: omitHostWarnings,
   });
   const readLatencyPath = () => page.$eval("path.active", (path) => path.getAttribute("d") ?? "");
   await waitForText(page, "#gate", "In ");
