@@ -94,7 +94,9 @@ impl AccountSearch<'_> {
             let runs =
                 positions.chunk_by(|first, second| first / SPAN_LENGTH == second / SPAN_LENGTH);
             let count = CONCURRENT_INDEX_COUNT.min(self.limit - self.page.entries.len());
-            let spans = Vec::from_iter(runs.take(count).map(|run| run[0]..run[run.len() - 1] + 1));
+            let mut spans =
+                Vec::from_iter(runs.take(count).map(|run| run[0]..run[run.len() - 1] + 1));
+            log.limit_spans(&mut spans);
             let results =
                 map_concurrently(&spans, spans.len(), |span| log.read_positions(span.clone()));
             for (span, entries) in spans.into_iter().zip(results) {

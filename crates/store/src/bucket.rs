@@ -1,5 +1,6 @@
 //! Blocking requests to one store, each with a timeout and a limit on its response.
 
+mod response_limits;
 mod s3;
 
 use std::fs::File;
@@ -26,6 +27,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(120);
 /// S3 requires 5 MiB, and some servers require equal parts.
 const UPLOAD_PART_BYTES: usize = 8 << 20;
+/// A listing omits longer names, which no node writes.
+const MAX_NAME_BYTES: usize = 255;
 const MAX_CAUSE_LENGTH: usize = 400;
 
 /// Returns the value of an environment variable.
@@ -339,7 +342,8 @@ impl Bucket {
     pub fn list_names(&self, directory: &str, limit: usize) -> Result<Vec<String>> {
         self.check_directory()?;
         let names = (self.store.list(Some(&self.get_path(directory))).take(limit))
-            .map_ok(|metadata| metadata.location.filename().unwrap_or_default().to_owned());
+            .map_ok(|metadata| metadata.location.filename().unwrap_or_default().to_owned())
+            .try_filter(|name| std::future::ready(name.len() <= MAX_NAME_BYTES));
         self.run_request(directory, REQUEST_TIMEOUT, names.try_collect())
     }
 

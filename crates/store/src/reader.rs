@@ -21,6 +21,11 @@ fn get_group_index(position: u64) -> usize {
     (position % SUBTREE_LENGTH) as usize / GROUP_LENGTH
 }
 
+/// Returns the groups that contain the nonempty `positions` of one subtree.
+fn get_groups(positions: &Range<u64>) -> Range<usize> {
+    get_group_index(positions.start)..get_group_index(positions.end - 1) + 1
+}
+
 /// Whether the size of `entries`, and not a gap, may have ended their page. The half of a group that a
 /// proof needs never does.
 fn may_fill_page(entries: &[LogEntry]) -> bool {
@@ -80,10 +85,28 @@ impl StoredLog {
             Err(error @ ReadError::Storage(_)) => return Err(error.into()),
             _ => {}
         }
-        let groups = get_group_index(positions.start)..get_group_index(positions.end - 1) + 1;
-        let mut entries = self.read_groups(positions.start / SUBTREE_LENGTH, groups)?;
+        let mut entries =
+            self.read_groups(positions.start / SUBTREE_LENGTH, get_groups(&positions))?;
         entries.retain(|entry| positions.contains(&entry.position.0));
         Ok(entries)
+    }
+
+    /// Keeps the first of the `spans` of one subtree, and as many more as fit a page with it.
+    pub(crate) fn limit_spans(&self, spans: &mut Vec<Range<u64>>) {
+        let [first, _, ..] = &spans[..] else { return };
+        let index = first.start / SUBTREE_LENGTH;
+        let root = self.read_root(NodeId::from_subtree(index));
+        // The read of the first span reports the error, unless the history has its entries.
+        let Ok(header) = root.and_then(|root| self.read_header(index, root)) else {
+            return spans.truncate(1);
+        };
+        let mut byte_count = 0;
+        let fitting = spans.iter().take_while(|span| {
+            byte_count +=
+                get_groups(span).map(|group| header.get_group_bytes(group)).sum::<usize>();
+            byte_count <= MAX_ENTRY_PAGE_BYTES
+        });
+        spans.truncate(fitting.count().max(1));
     }
 
     /// Returns from 1 to `limit` consecutive entries. It stops at the end of a subtree.

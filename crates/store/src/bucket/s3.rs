@@ -9,6 +9,7 @@ use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::client::{HttpClient, HttpConnector};
 use object_store::{ClientOptions, RetryConfig};
 
+use super::response_limits::LimitedClient;
 use super::{Backend, FailureDomain, REQUEST_TIMEOUT, ReadVariable};
 use crate::StoreConfig;
 use crate::config::parse_endpoint;
@@ -20,7 +21,7 @@ struct Connector(reqwest::Client);
 
 impl HttpConnector for Connector {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(self.0.clone()))
+        Ok(HttpClient::new(LimitedClient(self.0.clone())))
     }
 }
 

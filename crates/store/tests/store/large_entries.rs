@@ -83,3 +83,36 @@ fn large_entries_are_published_paged_found_restored_and_repaired() {
     assert_eq!(joiner.storage.history.list_present(), vec![0..SUBTREE_LENGTH; 1]);
     check_pages(&joiner);
 }
+
+#[test]
+fn an_account_query_reads_about_one_page_of_large_entries() {
+    let build_large_entry = |position| {
+        let mut entry = build_entry(position);
+        if position < 8192 {
+            let data = vec![position as u8; 5000].into();
+            entry.transaction.body.action = Action::Application { work: 0, data };
+        }
+        entry
+    };
+    let (disk, frontier) = create_disk(SUBTREE_LENGTH, build_large_entry);
+    let store = create_directory();
+    let configs = [build_config(&store)];
+    let archive = Node::open(&disk, &configs);
+    archive.run_tasks_during(|| archive.wait_for_publication());
+    let joiner = Node::join(&archive, &frontier, &configs);
+    let read_page = |limit| {
+        let page = joiner.log.read_account_page(
+            &joiner.accounts,
+            &ACTIVE_ACCOUNT,
+            0..SUBTREE_LENGTH,
+            limit,
+        );
+        page.unwrap().entries.len()
+    };
+    // The first query also reads the index.
+    assert_eq!(read_page(1), 1);
+    let initial_bytes = joiner.count_read_bytes();
+    assert!(read_page(800) == 800);
+    let read_bytes = joiner.count_read_bytes() - initial_bytes;
+    assert!(read_bytes <= 2 * MAX_ENTRY_PAGE_BYTES as u64, "{read_bytes} bytes");
+}

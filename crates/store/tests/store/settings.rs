@@ -1,7 +1,7 @@
 //! Invalid settings and credentials, and the errors of a server on loopback.
 
 use std::io::{BufRead, BufReader, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -63,6 +63,16 @@ fn missing_credentials_are_an_error_before_any_request() {
 
 /// Returns the status's error for a server that responds with `head` and the request's headers.
 fn read_status_error(head: String) -> String {
+    read_server_error(move |mut stream, body| {
+        let length = body.len();
+        write!(stream, "{head}\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}")
+    })
+}
+
+/// Returns the status's error for a server that calls `send_response` with the request's credentials.
+fn read_server_error(
+    send_response: impl Fn(&TcpStream, String) -> std::io::Result<()> + Send + 'static,
+) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = Some(format!("http://{}", listener.local_addr().unwrap()));
     std::thread::spawn(move || {
@@ -75,12 +85,7 @@ fn read_status_error(head: String) -> String {
                 .filter(|line| line.contains("private"))
                 .map(|line| format!("{line:.60};"))
                 .collect();
-            let length = body.len();
-            write!(
-                &stream,
-                "{head}\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}"
-            )
-            .ok();
+            send_response(&stream, body).ok();
         }
     });
     let variables = [
@@ -123,4 +128,22 @@ fn a_redirect_is_not_followed() {
     ));
     target.set_nonblocking(true).unwrap();
     assert!(target.accept().is_err() && error.contains("307"), "{error}");
+}
+
+#[test]
+fn an_endless_response_ends_at_its_limit_whatever_length_it_states() {
+    for (head, expected) in [
+        ("403 Forbidden\r\ncontent-length: 1125899906842624", "exceeds 65536 bytes"),
+        ("403 Forbidden\r\ntransfer-encoding: chunked", "exceeds 65536 bytes"),
+        ("200 OK\r\ncontent-length: 10\r\ntransfer-encoding: chunked", "exceeds 10 bytes"),
+        ("206 Partial Content\r\ncontent-range: bytes 0-18446744073709551615/9", "Content-Range"),
+    ] {
+        let error = read_server_error(move |mut stream, _| {
+            let metadata = "etag: \"1\"\r\nlast-modified: Thu, 01 Jan 2026 00:00:00 GMT";
+            write!(stream, "HTTP/1.1 {head}\r\n{metadata}\r\n\r\n")?;
+            let chunk = format!("1000\r\n{}\r\n", "x".repeat(0x1000));
+            (0..1024).try_for_each(|_| stream.write_all(chunk.as_bytes()))
+        });
+        assert!(error.contains(expected), "{head}: {error}");
+    }
 }
