@@ -277,7 +277,9 @@ impl Pruner {
             };
             let get_store_end =
                 |store: &StoreReport| store.find_verified_end(cursor.max(store_start));
+            // A policy without any holder confirms every position.
             self.compute_confirmed_end(&get_end, &get_store_end, context)
+                .min(self.history.get_size())
         });
         let present_end = self.compute_confirmed_end(
             &|holder| holder.present_end,

@@ -130,6 +130,21 @@ fn a_pruning_leaver_waits_until_its_archive_has_what_the_validators_pruned() {
 }
 
 #[test]
+fn a_node_without_archives_retains_more_than_the_validators() {
+    let mut cluster = Cluster::new(1, 20);
+    cluster.chain.commit_action(0, Action::Leave {});
+    cluster.run_epochs_with(&EPOCH_LENGTHS);
+    (1..CLIENT).for_each(|index| cluster.enable_pruning(index, Archives::Listed(Vec::new())));
+    let archives = Archives::Listed(Vec::new());
+    let policy = PruningPolicy { retained_log_entries: 1000, archives };
+    cluster.nodes[0].synchronizer.enable_pruning(policy);
+    cluster.run_for(10_000);
+    assert!(cluster.nodes[1].storage.history.get_first_retained() > Position(0));
+    assert_eq!(get_first_retained(&cluster), 0);
+    assert_eq!(cluster.nodes[0].synchronizer.get_status().pruning_error, None);
+}
+
+#[test]
 fn a_slow_confirmation_counts_until_it_expires() {
     for (round_trip_ms, expected) in [(1100, 110), (2800, 110), (3200, 0)] {
         let mut cluster = Cluster::new(1, round_trip_ms);
