@@ -14,6 +14,8 @@
 //!   wait for one id.
 //! - There are at most 4,096 look-ups of an id, 2,048 requests with `wait_ms` and 8,192 other reads
 //!   in progress. Health checks and metrics are exempt.
+//! - The pages that have been read and not yet encoded total at most 64 MiB for the requests with
+//!   `wait_ms`, and as much for the others.
 //! - A page ends at about 4 MiB of entries, and a proved page where its proof would exceed 16,384
 //!   hashes. Without the account index, a request scans at most 65,536 entries.
 //! - `shares.rs` limits the wait for a worker thread, `scheduler.rs` the CPU time of reads, and
@@ -24,6 +26,7 @@ mod barrier_group;
 mod connections;
 mod cors;
 mod cursors;
+mod held_pages;
 mod latency;
 mod memory;
 mod page_cache;

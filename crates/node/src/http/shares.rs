@@ -17,6 +17,8 @@ use crate::process::get_thread_cpu_time;
 const JOB_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The mean duration of a job follows each new one by this fraction.
 const DURATION_SMOOTHING_DIVISOR: u64 = 16;
+/// For the entries that the requests of one class have read and not yet encoded.
+const MAX_HELD_PAGE_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum RequestClass {
@@ -52,6 +54,7 @@ impl RequestClass {
 }
 
 /// A counted resource. Past its capacity, a request is refused at once.
+#[derive(Clone)]
 pub(super) struct Limit {
     name: &'static str,
     capacity: usize,
@@ -143,6 +146,7 @@ impl JobQueue {
 pub(super) struct Share {
     pub requests: Limit,
     pub jobs: JobQueue,
+    pub page_bytes: Limit,
 }
 
 /// Indexed by [`RequestClass`].
@@ -161,6 +165,7 @@ impl Shares {
         Self(limits.map(|(request_name, request_count, thread_name, thread_count)| Share {
             requests: Limit::new(request_name, request_count),
             jobs: JobQueue::new(thread_name, thread_count),
+            page_bytes: Limit::new("bytes of pages that await their encoding", MAX_HELD_PAGE_BYTES),
         }))
     }
 

@@ -14,6 +14,7 @@ use handoff_types::{AccountId, BalanceProof, Position, SignedCheckpoint};
 
 use crate::http::activity::wait_for_activity;
 use crate::http::cursors::RequestCursor;
+use crate::http::held_pages::HeldPage;
 use crate::http::request::{PathAccount, PathParameter, Query};
 use crate::http::stored::LogReader;
 use crate::http::{Api, ApiState, Error, Result, ThreadPermit};
@@ -28,24 +29,25 @@ impl Api {
         from: u64,
         limit: usize,
         permit: Option<ThreadPermit>,
-    ) -> Result<AccountPage> {
+    ) -> Result<HeldPage<AccountPage>> {
         let end = *self.node.latest.archived_log_size.borrow();
-        self.read_log(permit, move |log| log.read_account_page(&account, from..end, limit)).await
+        let read_page = move |log: &LogReader| log.read_account_page(&account, from..end, limit);
+        self.read_page(permit, |page: &AccountPage| &page.entries, read_page).await
     }
 
     /// Repeats the read until `page` has an entry. It may be cancelled at any time.
     async fn poll_account_page(
         self: &Arc<Self>,
-        page: &mut AccountPage,
+        page: &mut HeldPage<AccountPage>,
         account: AccountId,
         limit: usize,
     ) -> Result<Option<ThreadPermit>> {
         let mut feed = self.activity.subscribe();
         loop {
-            let activity = wait_for_activity(&mut feed, &account, page.next_position.0);
+            let activity = wait_for_activity(&mut feed, &account, page.value.next_position.0);
             let (from, permit) = self.wait_for_wakeup(activity).await;
             *page = self.read_account_page(account, from, limit, permit.clone()).await?;
-            if !page.entries.is_empty() {
+            if !page.value.entries.is_empty() {
                 return Ok(permit);
             }
         }
@@ -59,19 +61,19 @@ impl Api {
         from: Position,
         limit: usize,
         query: &Query,
-    ) -> Result<(AccountPage, Option<ThreadPermit>)> {
+    ) -> Result<(HeldPage<AccountPage>, Option<ThreadPermit>)> {
         let mut page = self.read_account_page(account, from.0, limit, None).await?;
         let mut permit = None;
-        if page.entries.is_empty() {
+        if page.value.entries.is_empty() {
             // After an error the poll ends, and the read below meets that error again.
             permit = self
                 .run_long_poll(query, self.poll_account_page(&mut page, account, limit))
                 .await?
                 .and_then(|result| result.ok().flatten());
         }
-        if page.entries.is_empty() {
+        if page.value.entries.is_empty() {
             self.wait_for_history(self.read_present_state().await?.get_log_size()).await?;
-            page = self.read_account_page(account, page.next_position.0, limit, None).await?;
+            page = self.read_account_page(account, page.value.next_position.0, limit, None).await?;
         }
         Ok((page, permit))
     }
@@ -140,10 +142,10 @@ pub async fn get_account_entries(
     api.check_cursor(cursor)?;
     let limit = query.get_page_size();
     let (page, permit) = api.wait_for_account_page(account, cursor.position, limit, &query).await?;
-    let state = api.read_fee_state(&page.entries).await?;
+    let state = api.read_fee_state(&page.value.entries).await?;
     let generation = api.check_cursor(cursor)?;
     api.run_with_permit(permit, move |api| {
-        let AccountPage { entries, next_position } = page;
+        let HeldPage { value: AccountPage { entries, next_position }, charge: _charge } = page;
         let entries = entries.into_iter().map(|entry| api.describe_entry(&state, entry)).collect();
         api.encode_large_response(&AccountEntries { entries, next_position, generation })
     })
@@ -186,7 +188,8 @@ pub async fn get_balance(
         }
         Ok(entries)
     };
-    let entries = api.read_log(None, read_entries).await?;
+    let HeldPage { value: entries, charge } =
+        api.read_page(None, Vec::as_slice, read_entries).await?;
     if entries.len() > MAX_REWOUND_ENTRIES {
         let message = format!(
             "the account has more than {MAX_REWOUND_ENTRIES} entries from position {log_size}: \
@@ -195,6 +198,7 @@ pub async fn get_balance(
         return Err(Error::new(ErrorCode::TooLarge, message));
     }
     api.run_blocking(move |_| {
+        let _charge = charge;
         let balance = rewind_balance(&state, &account, &entries).map_err(|cause| {
             let message = format!("the balance at log_size {log_size} is not available: {cause}");
             Error::new(ErrorCode::InvalidRequest, message)

@@ -19,6 +19,7 @@ use handoff_ledger::LedgerQueries;
 use handoff_types::{AccountId, LogEntry, Position, Receipt, SignedCheckpoint, encode};
 
 use crate::http::cursors::RequestCursor;
+use crate::http::held_pages::HeldPage;
 use crate::http::page_cache::PageKey;
 use crate::http::reads::wait_until;
 use crate::http::request::{PathAccount, PathParameter, Query, describe_invalid_input, is_binary};
@@ -77,11 +78,13 @@ impl Api {
         generation: u64,
         permit: Option<ThreadPermit>,
     ) -> Result<Bytes> {
-        let entries =
-            self.read_log(permit.clone(), move |log| log.read_entries(from, limit)).await?;
+        let read_entries = move |log: &LogReader| log.read_entries(from, limit);
+        let HeldPage { value: entries, charge } =
+            self.read_page(permit.clone(), Vec::as_slice, read_entries).await?;
         let last = entries.last().ok_or(handoff_storage::ReadError::Gap { position: from })?;
         let (next_position, state) = (last.position.next(), self.read_fee_state(&entries).await?);
         self.run_with_permit(permit, move |api| {
+            let _charge = charge;
             let entries = entries.into_iter().map(|entry| api.describe_entry(&state, entry));
             encode_json(&LogPage { entries: entries.collect(), next_position, generation })
         })

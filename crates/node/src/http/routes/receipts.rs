@@ -12,6 +12,7 @@ use handoff_types::merkle::list_multiproof_subtrees;
 use handoff_types::{AccountId, Amount, Position, ProvedPage, SignedCheckpoint};
 
 use crate::http::cursors::RequestCursor;
+use crate::http::held_pages::HeldPage;
 use crate::http::page_cache::PageKey;
 use crate::http::request::{PathAccount, PathParameter, Query};
 use crate::http::response::encode_json;
@@ -70,17 +71,17 @@ impl Api {
         first: Position,
         limit: usize,
         checkpoint: SignedCheckpoint,
-    ) -> Result<ProvedPage> {
+    ) -> Result<HeldPage<ProvedPage>> {
         let log_size = checkpoint.checkpoint.log_size;
         let read_page =
             move |log: &LogReader| log.read_provable_page(account, first, limit, log_size);
-        let (AccountPage { entries, next_position }, subtrees) =
-            self.read_log(None, read_page).await?;
+        let HeldPage { value: (AccountPage { entries, next_position }, subtrees), charge } =
+            self.read_page(None, |(page, _): &(AccountPage, _)| &page.entries, read_page).await?;
         let jobs = subtrees.chunks(PROOF_JOB_LENGTH).map(Arc::<[_]>::from).map(|subtrees| {
             self.read_log(None, move |log: &LogReader| log.read_subtree_roots(&subtrees))
         });
         let proof = try_join_all(Vec::from_iter(jobs)).await?.concat();
-        Ok(ProvedPage { entries, proof, checkpoint, next_position })
+        Ok(HeldPage { value: ProvedPage { entries, proof, checkpoint, next_position }, charge })
     }
 
     /// Responds with the page whose first entry is at `first`, once a checkpoint covers that.
@@ -97,9 +98,11 @@ impl Api {
         let key = PageKey::Receipts { account, first, limit, height: checkpoint.checkpoint.height };
         let checkpoint = &checkpoint;
         let encode_page = |generation| async move {
-            let page = self.prove_page(account, first, limit, checkpoint.clone()).await?;
+            let HeldPage { value: page, charge } =
+                self.prove_page(account, first, limit, checkpoint.clone()).await?;
             let state = self.read_fee_state(&page.entries).await?;
             self.run_blocking(move |_| {
+                let _charge = charge;
                 let mut fees =
                     Vec::from_iter(page.entries.iter().map(|entry| state.get_paid_fee(entry)));
                 if fees.iter().all(|fee| *fee == Some(Amount(0))) {
@@ -173,9 +176,12 @@ pub async fn get_account_receipts(
 ) -> Result<Response> {
     api.check_cursor(cursor)?;
     let (page, _) = api.wait_for_account_page(account, cursor.position, 1, &query).await?;
-    match page.entries.first() {
-        Some(first) => api.send_receipts(Some(account), first.position, cursor, &query).await,
-        None => api.send_no_receipts(cursor, page.next_position).await,
+    let first_position = page.value.entries.first().map(|entry| entry.position);
+    let next_position = page.value.next_position;
+    drop(page);
+    match first_position {
+        Some(first) => api.send_receipts(Some(account), first, cursor, &query).await,
+        None => api.send_no_receipts(cursor, next_position).await,
     }
 }
 
