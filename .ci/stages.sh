@@ -9,7 +9,7 @@ binary=target/release/handoff
 # shellcheck disable=SC2034
 {
   build_stages=(
-    build-tests build-release install lint-rust build-old:{base,0.5.0,6d5550b,0.4.0,0.3.0}
+    build-tests build-release install lint-rust build-old:{0.6.0,0.5.0,6d5550b,0.4.0,0.3.0}
     lint-crate:{benchmarks/consensus-comparison,benchmarks/dkg-comparison,benchmarks/state-comparison,benchmarks/wan-forwarder,fuzz}
     build-planted-bugs build-clients packages minio python-environment lint-python journal-index links
   )
@@ -36,7 +36,7 @@ list_prerequisites() {
     clients:*) echo build-release build-clients ;;
     openapi | scale) echo build-release ;;
     checker) echo build-release python-environment ;;
-    running-upgrade) echo build-release build-old:base ;;
+    running-upgrade) echo build-release build-old:0.6.0 ;;
     upgrade:*) echo build-release python-environment "build-old:$(cut -d : -f 2 <<<"$1")" ;;
   esac
 }
@@ -171,7 +171,7 @@ run_upgrade() {
 
 run_running_upgrade() {
   target/release/handoff-bench run scenarios/small/upgrade.toml --report target/running-upgrade.json --directory "$TMPDIR" \
-    --node-program target/release-base/source/target/debug/handoff --upgrade-program "$binary"
+    --node-program target/release-0.6.0/source/target/debug/handoff --upgrade-program "$binary"
 }
 
 run_scale() {

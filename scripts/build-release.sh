@@ -1,8 +1,7 @@
 #!/usr/bin/env bash
 # Usage: scripts/build-release.sh RELEASE
 # Builds the program and the TypeScript verifier of an earlier release from this repository's history,
-# in target/release-RELEASE/source. The release `base` is the first program that can be upgraded while
-# the chain runs. It speaks only protocol version 5, and its verifier is not built.
+# in target/release-RELEASE/source. The verifier of 0.6.0 is not built.
 set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
 
@@ -11,9 +10,9 @@ case ${1:-} in
   0.4.0) commit=ac56dab package=handoff-cli ;;
   6d5550b) commit=6d5550b package=handoff-cli ;;
   0.5.0) commit=ceff588 package=handoff-cli ;;
-  base) commit=0a364a3b package=handoff-cli ;;
+  0.6.0) commit=b3072264 package=handoff-cli ;;
   *)
-    echo "RELEASE: expected 0.3.0, 0.4.0, 6d5550b, 0.5.0 or base, actual '${1:-}'" >&2
+    echo "RELEASE: expected 0.3.0, 0.4.0, 6d5550b, 0.5.0 or 0.6.0, actual '${1:-}'" >&2
     exit 2
     ;;
 esac
@@ -24,7 +23,7 @@ mkdir -p "$source_directory"
 cd "$source_directory"
 git -C "$root" archive "$commit" | tar -x
 CARGO_INCREMENTAL=0 cargo build --locked --target-dir target --package "$package"
-if [[ $1 != base ]]; then
+if [[ $1 != 0.6.0 ]]; then
   npm ci --ignore-scripts
   npm run build
 fi

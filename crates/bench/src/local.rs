@@ -46,8 +46,8 @@ pub struct RunArguments {
     /// A scenario with faults inside the process always uses this program's own.
     #[arg(long)]
     node_program: Option<PathBuf>,
-    /// The program to which the action `upgrade` moves the nodes. The chain starts with the oldest
-    /// protocol version of this one, which --node-program must speak.
+    /// The program to which the action `upgrade` moves the nodes. The chain starts with the protocol
+    /// version before this one's newest, which --node-program must speak.
     #[arg(long, value_name = "P")]
     upgrade_program: Option<PathBuf>,
 }

@@ -8,7 +8,7 @@ use handoff_devnet::{
     ChurnSettings, Event, EventKind, KeySource, LoadSettings, NetworkSpec, StakeDistribution,
 };
 use handoff_types::limits::MAX_VALIDATORS;
-use handoff_types::{Epoch, Parameters, VersionRange};
+use handoff_types::{Epoch, Parameters, ProtocolVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::injector::Effect;
@@ -362,8 +362,8 @@ impl Scenario {
     pub fn build_network_spec(&self) -> Result<NetworkSpec> {
         Ok(NetworkSpec {
             protocol_version: match self.has_upgrade() {
-                true => VersionRange::SUPPORTED.oldest,
-                false => VersionRange::SUPPORTED.newest,
+                true => ProtocolVersion::NEWEST.previous(),
+                false => ProtocolVersion::NEWEST,
             },
             application: None,
             chain_name: format!("bench-{}", self.seed),

@@ -11,8 +11,8 @@ use handoff_types::{Epoch, ProtocolVersion, VersionError, VersionRange};
 use crate::violation::require;
 use crate::{Content, Fault, NodeIndex, Simulation, Stage, Violation};
 
-pub const OLD_VERSION: ProtocolVersion = VersionRange::SUPPORTED.oldest;
-pub const NEW_VERSION: ProtocolVersion = OLD_VERSION.next();
+pub const OLD_VERSION: ProtocolVersion = ProtocolVersion::NEWEST.previous();
+pub const NEW_VERSION: ProtocolVersion = ProtocolVersion::NEWEST;
 
 impl Simulation {
     /// Kills `nodes`, and starts them after `downtime` with the program whose newest version is `newest`.

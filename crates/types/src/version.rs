@@ -51,6 +51,10 @@ impl ProtocolVersion {
         format!("0.{self}.0")
     }
 
+    pub const fn previous(self) -> Self {
+        Self(self.0.saturating_sub(1))
+    }
+
     pub const fn next(self) -> Self {
         Self(self.0.saturating_add(1))
     }

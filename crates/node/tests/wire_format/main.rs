@@ -109,7 +109,7 @@ fn check_version(version: ProtocolVersion, is_writing: bool) {
         env!("CARGO_MANIFEST_DIR")
     ));
     let stored_text = std::fs::read_to_string(&path).ok();
-    let is_unreleased = version > VersionRange::SUPPORTED.oldest;
+    let is_unreleased = version == ProtocolVersion::NEWEST;
     if stored_text.is_none() && !(is_writing && version == ProtocolVersion::NEWEST) {
         return assert!(is_unreleased, "{} is missing", path.display());
     }
