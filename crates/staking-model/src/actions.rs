@@ -158,7 +158,9 @@ impl StakingModel {
             || approved_stake >= Some(member.stake)
             || !parameters.requires_join_approval;
         let mut outcome = Outcome::StakeChanged { effective_epoch };
-        if self.count_remaining_members() >= parameters.max_validators.into() {
+        if self.count_remaining_members() >= parameters.max_validators.into()
+            || self.pending_members.len() >= MAX_VALIDATORS
+        {
             let has_entered = |other: &&Validator| match self.frozen_members {
                 Some(_) => self.find_frozen_account(&other.account).is_some(),
                 None => self.find_current(&other.account).is_some(),

@@ -6,6 +6,7 @@
 //! suspended validator affects no set, so the limits of the pending set apply only to its resumption.
 
 use handoff_chain::{ExecutionContext, ProvenValidator};
+use handoff_types::limits::MAX_VALIDATORS;
 use handoff_types::{
     AccountId, Action, Amount, Feature, FreeAction, Metadata, Outcome, ProvenKeys, Rejection,
     Stake, TransactionBody, Validator,
@@ -124,7 +125,10 @@ impl Staking {
         let needs_approval = parameters.requires_join_approval && !self.is_suspended(account);
         require(is_approved || !needs_approval, Rejection::JoinNotApproved)?;
         let mut displaced = None;
-        if self.iter_remaining_members().count() >= parameters.max_validators.into() {
+        if self.iter_remaining_members().count() >= parameters.max_validators.into()
+            || (context.has_feature(Feature::BoundedPendingSet)
+                && pending_set.len() >= MAX_VALIDATORS)
+        {
             displaced = self.select_displaced_member(context, stake);
             require(displaced.is_some(), Rejection::TooManyValidators)?;
         }

@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::ExecutionContext;
+use handoff_types::limits::MAX_VALIDATORS;
 use handoff_types::{AccountId, Epoch, EpochState, Feature, Rejection, Validator};
 
 use crate::owners::EpochSet;
@@ -126,6 +127,20 @@ impl Staking {
                     ..PendingChanges::default()
                 };
             }
+        }
+    }
+
+    /// Lets the smallest departing members leave one epoch early while the pending set is too large to
+    /// freeze. Only joins before [`Feature::BoundedPendingSet`] cause that. It needs no feature, since
+    /// no earlier program has executed such a freeze.
+    pub(crate) fn remove_excess_members(&mut self, context: &ExecutionContext) {
+        while let members = &self.state.pending_set
+            && members.len() > MAX_VALIDATORS
+            && let Some(smallest) = (members.values())
+                .filter(|member| self.is_departing(&member.account))
+                .min_by_key(|member| member.stake)
+        {
+            self.remove_member(context, smallest.account);
         }
     }
 }

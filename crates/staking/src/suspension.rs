@@ -162,6 +162,7 @@ impl Staking {
         {
             self.remove_member(context, smallest.account);
         }
+        self.remove_excess_members(context);
         accounts
     }
 

@@ -118,6 +118,8 @@ define_features! {
     V7 {
         /// While the quorum needs a slow disk, the validators' locks complete a read barrier before its commit.
         LockQueries,
+        /// The pending set is full at `MAX_VALIDATORS` members, including the departing ones.
+        BoundedPendingSet,
     }
 }
 

@@ -2,9 +2,10 @@
 
 use handoff_ledger::LedgerQueries;
 use handoff_ledger::testing::{TestChain, build_parameters, derive_account};
+use handoff_types::limits::MAX_VALIDATORS;
 use handoff_types::{
-    Action, Epoch, Outcome, ParameterChanges, Parameters, Proposal, Rejection, Stake,
-    UNKNOWN_ROUND_TRIP_MS,
+    Action, Epoch, Outcome, ParameterChanges, Parameters, Proposal, ProtocolVersion, Rejection,
+    Stake, UNKNOWN_ROUND_TRIP_MS,
 };
 
 use crate::governance::{
@@ -14,6 +15,7 @@ use crate::governance::{
 use crate::limits::{commit_placement, set_stake};
 use crate::owners::change_owner;
 use crate::staking::build_join;
+use crate::suspension::start_configured_chain;
 
 /// In epoch 2, the set is full, and member 5 is its smallest.
 fn start_full_chain() -> TestChain {
@@ -303,4 +305,35 @@ fn removal_cannot_leave_proven_stake_only_to_a_departing_member() {
     accounts.sort();
     let outcome = commit_vote(&mut chain, 0, &Proposal::Remove { accounts });
     assert_eq!(outcome, Outcome::Rejected(Rejection::TooMuchUnprovenStake));
+}
+
+#[test]
+fn departing_member_and_a_raised_max_validators_never_freeze_an_oversized_set() {
+    let last_seed = MAX_VALIDATORS as u64;
+    for (version, expected_outcome, is_departing_frozen) in [
+        (ProtocolVersion::V7, Outcome::Rejected(Rejection::TooManyValidators), true),
+        (ProtocolVersion::V6, expect_change(1), false),
+    ] {
+        let parameters =
+            Parameters { max_validators: 4, has_stake_limits: false, ..build_parameters() };
+        let mut chain =
+            start_configured_chain(&[50, 100, 100, 100], parameters, (version, last_seed + 1));
+        let supply = chain.ledger.compute_supply();
+        assert_eq!(chain.commit_action(0, set_stake(45)), expect_change(1));
+        assert_eq!(chain.commit_action(4, build_join(4, 4, 60)), expect_displacement(1, 0));
+        let max_validators = Some(MAX_VALIDATORS as u16);
+        let changes = ParameterChanges { max_validators, ..ParameterChanges::default() };
+        assert_eq!(pass_proposal(&mut chain, Proposal::SetParameters { changes }), expect_pass(1));
+        for seed in 5..last_seed {
+            assert_eq!(chain.commit_action(seed, build_join(seed, seed, 60)), expect_change(1));
+        }
+        let join = build_join(last_seed, last_seed, 60);
+        assert_eq!(chain.commit_action(last_seed, join), expected_outcome, "version {version}");
+
+        chain.advance_phase();
+        let frozen = chain.ledger.get_view().get_next_validators().unwrap();
+        assert_eq!(frozen.get_members().len(), MAX_VALIDATORS);
+        assert_eq!(frozen.find_account(&derive_account(0)).is_some(), is_departing_frozen);
+        assert_eq!(chain.ledger.compute_supply(), supply);
+    }
 }

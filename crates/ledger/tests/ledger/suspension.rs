@@ -25,7 +25,7 @@ fn build_suspending_parameters() -> Parameters {
 }
 
 /// Validator `seed` has `stakes[seed]`, and accounts below `account_count` have a balance.
-fn start_configured_chain(
+pub fn start_configured_chain(
     stakes: &[u64],
     parameters: Parameters,
     (version, account_count): (ProtocolVersion, u64),
