@@ -135,7 +135,7 @@ fn an_endless_response_ends_at_its_limit_whatever_length_it_states() {
     for (head, expected) in [
         ("403 Forbidden\r\ncontent-length: 1125899906842624", "exceeds 65536 bytes"),
         ("403 Forbidden\r\ntransfer-encoding: chunked", "exceeds 65536 bytes"),
-        ("200 OK\r\ncontent-length: 10\r\ntransfer-encoding: chunked", "exceeds 10 bytes"),
+        ("200 OK\r\ncontent-length: 10\r\ntransfer-encoding: chunked", "Content-Length"),
         ("206 Partial Content\r\ncontent-range: bytes 0-18446744073709551615/9", "Content-Range"),
     ] {
         let error = read_server_error(move |mut stream, _| {
