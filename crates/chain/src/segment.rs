@@ -1,8 +1,9 @@
 //! An immutable run of the replay window's items, in memory or in a temporary file.
 //!
 //! All states share a segment, so spilling it frees its memory for all of them. A spilled page is
-//! followed by its checksum. A page that cannot be read back stops the process, which could
-//! otherwise execute a transaction twice. A restart does not use the file.
+//! followed by a checksum whose seed differs for each write, because the file is never synced: after a
+//! failed writeback, a read returns the slot's previous segment. A page that cannot be read back stops
+//! the process, which could otherwise execute a transaction twice. A restart does not use the file.
 
 use std::fs::File;
 use std::io;
@@ -21,7 +22,8 @@ pub const SEGMENT_LENGTH: usize = FAN_OUT * FAN_OUT * IDS_PER_PAGE;
 pub const ITEM_BYTES: usize = 40;
 const PAGE_BYTES: usize = IDS_PER_PAGE * ITEM_BYTES;
 const FRAME_BYTES: usize = PAGE_BYTES + 4;
-const SLOT_BYTES: u64 = (SEGMENT_LENGTH / IDS_PER_PAGE * FRAME_BYTES) as u64;
+const PAGES_PER_SEGMENT: usize = SEGMENT_LENGTH / IDS_PER_PAGE;
+const SLOT_BYTES: u64 = (PAGES_PER_SEGMENT * FRAME_BYTES) as u64;
 
 /// The encoding of a transaction id and its position.
 pub type Item = [u8; ITEM_BYTES];
@@ -31,34 +33,42 @@ pub fn hash_pages(page_hashes: &[Hash]) -> Hash {
     hash_branch(page_hashes.chunks(FAN_OUT).map(|hashes| hash_branch(hashes.iter().copied())))
 }
 
-fn compute_checksum(offset: u64, page: &[u8]) -> [u8; 4] {
-    let mut hasher = crc32fast::Hasher::new_with_initial(offset as u32);
-    hasher.update(page);
-    hasher.finalize().to_le_bytes()
-}
-
-fn read_pages(file: &File, offset: u64, page_count: usize) -> Vec<Item> {
-    let mut frames = vec![0; page_count * FRAME_BYTES];
-    if let Err(error) = file.read_exact_at(&mut frames, offset) {
-        panic!("cannot read the replay window's temporary file at offset {offset}: {error}");
-    }
-    let mut items = Vec::with_capacity(page_count * IDS_PER_PAGE);
-    for (frame, offset) in frames.chunks(FRAME_BYTES).zip((offset..).step_by(FRAME_BYTES)) {
-        let (page, checksum) = frame.split_at(PAGE_BYTES);
-        assert!(
-            checksum == compute_checksum(offset, page),
-            "the replay window's temporary file is corrupt at offset {offset}"
-        );
-        items.extend_from_slice(page.as_chunks().0);
-    }
-    items
-}
-
 /// The part of a [`SpillFile`] that holds one segment.
 struct Slot {
     file: Arc<File>,
     offset: u64,
+    /// The checksum seed of page 0. The seeds count the pages that were written to the file.
+    first_seed: u32,
     free_offsets: Sender<u64>,
+}
+
+impl Slot {
+    /// Two seeds never give one page the same checksum.
+    fn compute_checksum(&self, page_index: usize, page: &[u8]) -> [u8; 4] {
+        let seed = self.first_seed.wrapping_add(page_index as u32);
+        let mut hasher = crc32fast::Hasher::new_with_initial(seed);
+        hasher.update(page);
+        hasher.finalize().to_le_bytes()
+    }
+
+    fn read_pages(&self, first_index: usize, page_count: usize) -> Vec<Item> {
+        let get_offset = |page_index| self.offset + (page_index * FRAME_BYTES) as u64;
+        let (mut frames, offset) = (vec![0; page_count * FRAME_BYTES], get_offset(first_index));
+        if let Err(error) = self.file.read_exact_at(&mut frames, offset) {
+            panic!("cannot read the replay window's temporary file at offset {offset}: {error}");
+        }
+        let mut items = Vec::with_capacity(page_count * IDS_PER_PAGE);
+        for (frame, page_index) in frames.chunks(FRAME_BYTES).zip(first_index..) {
+            let (page, checksum) = frame.split_at(PAGE_BYTES);
+            assert!(
+                checksum == self.compute_checksum(page_index, page),
+                "the replay window's temporary file is corrupt at offset {}",
+                get_offset(page_index)
+            );
+            items.extend_from_slice(page.as_chunks().0);
+        }
+        items
+    }
 }
 
 impl Drop for Slot {
@@ -92,9 +102,8 @@ impl Segment {
     pub fn read_item(&self, index: usize) -> Item {
         match &**self.content.load() {
             Content::Resident(items) => items[index],
-            Content::Spilled(Slot { file, offset, .. }) => {
-                let page_offset = offset + (index / IDS_PER_PAGE * FRAME_BYTES) as u64;
-                read_pages(file, page_offset, 1)[index % IDS_PER_PAGE]
+            Content::Spilled(slot) => {
+                slot.read_pages(index / IDS_PER_PAGE, 1)[index % IDS_PER_PAGE]
             }
         }
     }
@@ -102,9 +111,7 @@ impl Segment {
     pub fn read_items(&self) -> Arc<Vec<Item>> {
         match &**self.content.load() {
             Content::Resident(items) => items.clone(),
-            Content::Spilled(Slot { file, offset, .. }) => {
-                Arc::new(read_pages(file, *offset, SEGMENT_LENGTH / IDS_PER_PAGE))
-            }
+            Content::Spilled(slot) => Arc::new(slot.read_pages(0, PAGES_PER_SEGMENT)),
         }
     }
 
@@ -126,13 +133,14 @@ impl Segment {
 pub struct SpillFile {
     file: Arc<File>,
     length: u64,
+    next_seed: u32,
     free_offsets: (Sender<u64>, Receiver<u64>),
 }
 
 impl SpillFile {
     /// `file` must be empty.
     pub(crate) fn new(file: File) -> Self {
-        Self { file: Arc::new(file), length: 0, free_offsets: channel() }
+        Self { file: Arc::new(file), length: 0, next_seed: 0, free_offsets: channel() }
     }
 
     /// Whether no segment is in the file, so that dropping it frees its space.
@@ -144,7 +152,9 @@ impl SpillFile {
         let (sender, receiver) = &self.free_offsets;
         let offset = receiver.try_recv().unwrap_or(self.length);
         self.length = self.length.max(offset + SLOT_BYTES);
-        Slot { file: self.file.clone(), offset, free_offsets: sender.clone() }
+        let first_seed = self.next_seed;
+        self.next_seed = first_seed.wrapping_add(PAGES_PER_SEGMENT as u32);
+        Slot { file: self.file.clone(), offset, first_seed, free_offsets: sender.clone() }
     }
 
     /// After an error, the segments that were not written stay in memory.
@@ -155,8 +165,9 @@ impl SpillFile {
             segment.compute_hash();
             let slot = self.allocate_slot();
             frames.clear();
-            for page in segment.read_items().as_flattened().chunks(PAGE_BYTES) {
-                let checksum = compute_checksum(slot.offset + frames.len() as u64, page);
+            for (index, page) in segment.read_items().as_flattened().chunks(PAGE_BYTES).enumerate()
+            {
+                let checksum = slot.compute_checksum(index, page);
                 frames.extend_from_slice(page);
                 frames.extend_from_slice(&checksum);
             }
@@ -179,6 +190,20 @@ mod tests {
         SpillFile::new(file.try_clone().unwrap()).spill_segments(&segments).unwrap();
         file.write_all_at(&[8], FRAME_BYTES as u64 + 100).unwrap();
         segments[0].read_item(IDS_PER_PAGE);
+    }
+
+    #[test]
+    #[should_panic(expected = "corrupt at offset 0")]
+    fn the_previous_segment_of_a_slot_is_never_returned_after_a_lost_write() {
+        let file = tempfile::tempfile().unwrap();
+        let mut spill_file = SpillFile::new(file.try_clone().unwrap());
+        spill_file.spill_segments(&[Segment::new(vec![[7; ITEM_BYTES]; SEGMENT_LENGTH])]).unwrap();
+        let mut previous_bytes = vec![0; SLOT_BYTES as usize];
+        file.read_exact_at(&mut previous_bytes, 0).unwrap();
+        let segments = [Segment::new(vec![[8; ITEM_BYTES]; SEGMENT_LENGTH])];
+        spill_file.spill_segments(&segments).unwrap();
+        file.write_all_at(&previous_bytes, 0).unwrap();
+        segments[0].read_item(0);
     }
 
     #[test]
