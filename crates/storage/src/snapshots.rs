@@ -15,6 +15,8 @@ pub(crate) const EXTENSION: &str = "snapshot";
 /// The last byte of a frame's body.
 const PART_TAG: u8 = 0;
 const END_TAG: u8 = 1;
+/// A verification evicts aligned ranges of this size from the page cache, which drops only whole folios.
+const EVICTION_BYTES: u64 = 4 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SnapshotFile {
@@ -164,6 +166,20 @@ impl SnapshotReader {
             (self.offset, self.index) = (Some(Ok(offset + length)), self.index + 1);
             Ok(part)
         }))
+    }
+
+    /// Verifies the next frame as the device has it, and returns its length or `None` after the last.
+    pub fn verify_part(&mut self) -> Result<Option<u64>, StorageError> {
+        let Some(part) = self.locate_part().transpose()? else { return Ok(None) };
+        let Some(&Ok(end)) = self.offset.as_ref() else { return Ok(None) };
+        let start = part.offset;
+        let evicted_start =
+            if part.index == 0 { 0 } else { start.next_multiple_of(EVICTION_BYTES) };
+        if evicted_start < end {
+            // This also evicts the pages that are clean.
+            self.file.start_writeback(evicted_start..end.next_multiple_of(EVICTION_BYTES));
+        }
+        Ok(part.read_bytes()?.map(|_| end - start))
     }
 }
 

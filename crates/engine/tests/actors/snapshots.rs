@@ -1,6 +1,8 @@
 //! Bases and increments on a disk that loses power or is damaged.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use handoff_engine::*;
 use handoff_ledger::Ledger;
@@ -12,6 +14,7 @@ use crate::fixture::*;
 
 const ACCOUNT_COUNT: u64 = 20_000;
 const STATE_BYTES: u64 = 48 * ACCOUNT_COUNT;
+const MINUTE: Duration = Duration::from_secs(60);
 
 /// A chain, and a node that only writes its snapshots.
 struct Writer {
@@ -64,6 +67,15 @@ impl Writer {
             self.commit_transfers(20, 1000);
             self.write_snapshot().0
         })
+    }
+
+    /// Polls the actor at the times that it requests, during `period`.
+    fn poll_actor(&mut self, period: Range<Duration>) {
+        let host = &mut RecordingHost::default();
+        host.elapsed = period.start;
+        while host.elapsed < period.end {
+            host.elapsed = self.engine.actors.snapshots.poll(host).unwrap().unwrap_or(period.end);
+        }
     }
 
     fn restart_node(&mut self) {
@@ -216,4 +228,59 @@ fn a_base_follows_a_file_that_is_removed_or_truncated_while_the_node_runs() {
         let (expected, _) = writer.write_snapshot();
         assert_eq!(writer.load_state(&writer.disk), Some((expected, 1)));
     }
+}
+
+#[test]
+fn an_idle_node_replaces_a_damaged_file_with_a_base_and_keeps_intact_ones() {
+    const FAULTS: [fn(&MemoryDisk, &str); 6] = [
+        |disk, path| disk.edit_file(path, |bytes| bytes[10] ^= 1),
+        |disk, path| disk.edit_file(path, |bytes| bytes[600] ^= 1),
+        |disk, path| disk.edit_file(path, |bytes| *bytes.last_mut().unwrap() ^= 1),
+        |disk, path| disk.edit_file(path, |bytes| bytes.truncate(bytes.len() - 9)),
+        |disk, path| disk.remove_file(path).unwrap(),
+        |disk, path| disk.fail_pages(path, 0..1),
+    ];
+    for (fault_index, damage_file) in FAULTS.iter().enumerate() {
+        for (file_index, is_restarted) in [(0, false), (0, true), (3, false)] {
+            let mut writer = Writer::new(100, 1);
+            let [.., expected] = writer.write_four_snapshots();
+            if is_restarted {
+                writer.restart_node();
+            }
+            writer.poll_actor(Duration::ZERO..MINUTE);
+            damage_file(&writer.disk, &writer.list_paths()[file_index]);
+            assert!(writer.list_paths().len() >= 3);
+            writer.poll_actor(MINUTE..2 * MINUTE);
+            assert_eq!(writer.load_state(&writer.disk), Some((expected, 1)), "fault {fault_index}");
+        }
+    }
+}
+
+#[test]
+fn no_increment_follows_a_damaged_base_that_cannot_be_replaced_yet() {
+    let mut writer = Writer::new(ACCOUNT_COUNT, 1);
+    let [.., expected] = writer.write_four_snapshots();
+    writer.disk.edit_file(&writer.list_paths()[0], |bytes| bytes[STATE_BYTES as usize / 2] ^= 1);
+    writer.disk.set_available_bytes(STATE_BYTES / 10);
+    writer.poll_actor(Duration::ZERO..MINUTE);
+    writer.commit_transfers(20, 1000);
+    assert!(!writer.write_snapshot().1);
+    writer.disk.set_available_bytes(10 * STATE_BYTES);
+    writer.poll_actor(MINUTE..2 * MINUTE);
+    assert_eq!(writer.load_state(&writer.disk), Some((expected, 1)));
+}
+
+#[test]
+fn increments_continue_while_a_due_base_does_not_fit() {
+    let mut writer = Writer::new(ACCOUNT_COUNT, 1);
+    writer.write_snapshot();
+    writer.disk.set_available_bytes(STATE_BYTES / 10);
+    while writer.list_file_sizes().iter().sum::<u64>() < 2 * STATE_BYTES {
+        writer.commit_transfers(200, 31_000);
+        assert!(writer.write_snapshot().1);
+    }
+    writer.disk.set_available_bytes(10 * STATE_BYTES);
+    writer.commit_transfers(200, 31_000);
+    let (expected, _) = writer.write_snapshot();
+    assert_eq!(writer.load_state(&writer.disk), Some((expected, 1)));
 }

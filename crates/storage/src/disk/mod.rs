@@ -75,7 +75,8 @@ pub trait DiskFile: Send + Sync {
     /// Makes the content and the length durable.
     fn sync(&self) -> io::Result<()>;
 
-    /// Asks for `range` to be written to the device soon. It guarantees nothing.
+    /// Asks for `range` to be written to the device soon, and for its clean pages to leave the page cache.
+    /// It guarantees nothing.
     fn start_writeback(&self, range: Range<u64>);
 }
 
