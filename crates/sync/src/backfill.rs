@@ -255,7 +255,7 @@ impl Backfill {
         let has_unscanned_epochs = self.scan_blobs(local)?;
         let expects_pages = self.searches.values().any(|search| !search.is_exhausted);
         if self.has_unsynced_pages && !expects_pages {
-            self.storage.history.sync()?;
+            self.storage.history.sync_backfilled()?;
             self.has_unsynced_pages = false;
         }
         if !is_paused {

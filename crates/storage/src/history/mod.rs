@@ -184,7 +184,7 @@ impl History {
         ranges.find(|range| range.end > state.floor.max(range.start)).map(|range| range.start)
     }
 
-    /// Returns the start of the first file or unpruned group that a read error has made a gap.
+    /// Returns the start of the first file or unpruned group that is a gap although it may hold intact entries.
     pub fn find_first_unread(&self) -> Option<u64> {
         let state = self.0.state.read();
         let mut groups = state.damaged_groups.iter();
@@ -251,6 +251,14 @@ impl History {
 
     pub fn sync(&self) -> Result<(), StorageError> {
         self.lock_writer()?.sync()
+    }
+
+    /// Like [`History::sync`], and also seals each segment that ends at a gap, so that damage to its
+    /// entries costs one group. Call it when backfill expects no further page.
+    pub fn sync_backfilled(&self) -> Result<(), StorageError> {
+        let mut writer = self.lock_writer()?;
+        writer.seal_earlier_segments()?;
+        writer.sync()
     }
 
     /// Fails if the file of an open segment has lost its name. Reads of its entries still succeed
@@ -400,7 +408,7 @@ impl History {
         let result = self.run_query(|reader| {
             let state = reader.get_state();
             let mut ranges = state.list_missing();
-            ranges.extend(state.list_damaged());
+            ranges.extend(state.list_unrestored());
             ranges.sort_by_key(|range| range.start);
             let mut gaps = Vec::new();
             for positions in ranges {
@@ -477,6 +485,7 @@ impl History {
         let records = zip_records(&page.entries, &ids, &leaf_hashes);
         let mut writer = self.lock_writer()?;
         writer.restore_groups(&records)?;
+        writer.restore_tails(&records, &page.frontier)?;
         writer.write_records(&records, Some(&page.frontier))?;
         drop(writer);
         Ok(self.release_unproven_if_extended()?)

@@ -18,6 +18,8 @@ use crate::{ReadError, StorageError};
 
 pub struct DamagedGroup {
     pub end: u64,
+    /// The position from which backfill continues. A page may hold only a part of the group.
+    pub next_position: u64,
     /// The result of the last read.
     pub error: GroupError,
 }
@@ -36,8 +38,11 @@ pub struct State {
     pub floor: u64,
     /// The groups whose entries were found corrupt or unreadable, by first position.
     pub damaged_groups: BTreeMap<u64, DamagedGroup>,
-    /// The start of each entries file that a read error keeps out of `segments`, wholly or in part.
+    /// The start of each entries file that is missing from `segments`, wholly or in part, because of a
+    /// read error or of corruption that no index covers.
     pub unread_starts: BTreeSet<u64>,
+    /// The start of each file at the end of the log with invalid bytes, which may be a torn write.
+    pub invalid_tail_starts: BTreeSet<u64>,
     /// If this is set, the entries from this position on are withheld.
     pub verified_size: Option<u64>,
     /// The stored entries that reads treat as a gap. See [`super::History::mark_unproven`].
@@ -98,8 +103,18 @@ impl State {
 
     /// Lists the unpruned damaged groups. Adjacent groups of one segment form one range.
     pub fn list_damaged(&self) -> Vec<Range<u64>> {
+        self.merge_groups(self.damaged_groups.iter().map(|(start, group)| (*start, group.end)))
+    }
+
+    /// Like [`State::list_damaged`], without the entries that backfill has rewritten.
+    pub fn list_unrestored(&self) -> Vec<Range<u64>> {
+        self.merge_groups(
+            self.damaged_groups.values().map(|group| (group.next_position, group.end)),
+        )
+    }
+
+    fn merge_groups(&self, groups: impl Iterator<Item = (u64, u64)>) -> Vec<Range<u64>> {
         let mut ranges = Vec::<Range<u64>>::new();
-        let groups = self.damaged_groups.iter().map(|(start, group)| (*start, group.end));
         for (start, end) in groups.filter(|(_, end)| *end > self.floor) {
             match ranges.last_mut() {
                 Some(last) if last.end == start && self.segments.get(start).is_none() => {

@@ -15,10 +15,12 @@ use crate::{ReadError, StorageError};
 const SEGMENTS_PER_STEP: usize = 64;
 /// The number of segments whose files one call of [`History::check_cataloged_files`] opens.
 const CATALOGED_SEGMENTS_PER_STEP: usize = 128;
-/// The number of groups whose checksums one step verifies: about 4 MiB of transfers.
-const GROUPS_PER_STEP: usize = 320;
-/// The number of groups that are read under one lock, for which an append waits.
-const GROUPS_PER_QUERY: usize = 16;
+/// A smaller group counts as this size, which is a little above that of 64 transfers.
+const MIN_GROUP_BYTES: u64 = 13 << 10;
+/// The size of the groups whose checksums one step verifies: about 4 MiB.
+const BYTES_PER_STEP: u64 = 320 * MIN_GROUP_BYTES;
+/// The size of the groups that are read under one lock, for which an append waits.
+const BYTES_PER_QUERY: u64 = 16 * MIN_GROUP_BYTES;
 /// The number of steps that verify no checksum after each complete cycle.
 const PAUSE_STEP_COUNT: usize = 600;
 /// The number of steps after which whatever failed to read is read again.
@@ -94,14 +96,20 @@ impl History {
         Ok(())
     }
 
+    /// Returns the mean size of a group in the segment with `position`, or [`MIN_GROUP_BYTES`].
+    fn estimate_group_bytes(&self, position: u64) -> u64 {
+        (self.get_mean_entry_bytes(position) << GROUP_LEVEL).max(MIN_GROUP_BYTES)
+    }
+
     /// Verifies at least the first group of the nonempty `positions`, and returns where to continue. It
-    /// stops after [`GROUPS_PER_QUERY`], at the end of the segment, or after a damaged group.
+    /// stops after [`BYTES_PER_QUERY`], at the end of the segment, or after a damaged group.
     fn verify_groups(&self, positions: Range<u64>) -> Result<u64, StorageError> {
         let next_position = Cell::new(positions.start);
+        let group_count = BYTES_PER_QUERY.div_ceil(self.estimate_group_bytes(positions.start));
         ignore_gap(self.run_query(|reader| {
             let next_start = reader.get_state().find_next_start(positions.start);
             let mut position = positions.start;
-            for _ in 0..GROUPS_PER_QUERY {
+            for _ in 0..group_count {
                 next_position.set(get_group_end(position).min(next_start));
                 reader.read_entry(position)?;
                 position = next_position.get();
@@ -185,17 +193,20 @@ impl Scrubber {
         for start in starts {
             self.history.lock_writer()?.reload_segment(start)?;
         }
-        let state = self.history.0.state.read();
-        let groups = state.damaged_groups.range(self.retry_position..).take(GROUPS_PER_STEP);
-        let positions: Vec<_> = groups.map(|(position, _)| *position).collect();
-        drop(state);
-        self.retry_position = positions.get(GROUPS_PER_STEP - 1).map_or(0, |last| last + 1);
-        for position in &positions {
-            self.history.lock_writer()?.recheck_group(*position)?;
+        let mut byte_count = 0;
+        self.has_restored_group = false;
+        while byte_count < BYTES_PER_STEP {
+            let state = self.history.0.state.read();
+            let next = state.damaged_groups.range(self.retry_position..).next();
+            let position = next.map(|(position, _)| *position);
+            drop(state);
+            self.retry_position = position.map_or(0, |position| position + 1);
+            let Some(position) = position else { break };
+            self.history.lock_writer()?.recheck_group(position)?;
+            self.has_restored_group |=
+                !self.history.0.state.read().damaged_groups.contains_key(&position);
+            byte_count += self.history.estimate_group_bytes(position);
         }
-        let damaged_groups = &self.history.0.state.read().damaged_groups;
-        self.has_restored_group =
-            positions.iter().any(|position| !damaged_groups.contains_key(position));
         Ok(())
     }
 
@@ -210,8 +221,8 @@ impl Scrubber {
     }
 
     fn verify_checksums(&mut self) -> Result<(), StorageError> {
-        let mut group_count = 0;
-        while group_count < GROUPS_PER_STEP as u64 {
+        let mut byte_count = 0;
+        while byte_count < BYTES_PER_STEP {
             let positions =
                 self.history.0.state.read().find_stored_positions(self.checksum_position);
             let Some(positions) = positions else {
@@ -221,11 +232,13 @@ impl Scrubber {
                 }
                 break;
             };
-            let max_length = (GROUPS_PER_STEP as u64 - group_count - 1) << GROUP_LEVEL;
+            let group_bytes = self.history.estimate_group_bytes(positions.start);
+            let max_length = ((BYTES_PER_STEP - byte_count - 1) / group_bytes) << GROUP_LEVEL;
             let end = positions.end.min(get_group_end(positions.start + max_length));
             self.checksum_position = self.history.verify_groups(positions.start..end)?.min(end);
-            group_count += ((self.checksum_position - 1) >> GROUP_LEVEL) + 1
+            let group_count = ((self.checksum_position - 1) >> GROUP_LEVEL) + 1
                 - (positions.start >> GROUP_LEVEL);
+            byte_count += group_count * group_bytes;
             if self.checksum_position == positions.end {
                 self.history.verify_index(positions.start)?;
             }

@@ -435,7 +435,10 @@ fn decode_frames(mut frames: &[u8], mut start: u64, positions: &[u64]) -> Option
 }
 
 /// Yields the frames of `positions`, up to the first invalid one.
-fn parse_entries(mut bytes: &[u8], positions: Range<u64>) -> impl Iterator<Item = EntryFrame<'_>> {
+pub fn parse_entries(
+    mut bytes: &[u8],
+    positions: Range<u64>,
+) -> impl Iterator<Item = EntryFrame<'_>> {
     positions.map_while(move |position| {
         EntryFrame::parse(bytes, position).inspect(|frame| bytes = &bytes[frame.get_length()..])
     })

@@ -16,6 +16,7 @@ use crate::{ReadError, StorageError};
 impl Writer<'_> {
     pub fn skip_to(&mut self, frontier: &Frontier) -> Result<(), StorageError> {
         let size = frontier.get_size();
+        self.resolve_invalid_tails(size)?;
         let state = self.state.read();
         let end = state.find_preceding(size).map_or(0, |segment| segment.summary.positions.end);
         let is_known = size <= end || size < state.floor.min(state.get_size());
@@ -24,7 +25,7 @@ impl Writer<'_> {
             return Ok(());
         }
         self.create_segment(frontier.clone())?;
-        // The gap may never be filled, and a start truncates an open segment at its first damage.
+        // The gap may never be filled, and a scan of an open segment ends at its first damage.
         self.seal_segments(|_, next_start| next_start == size)
     }
 
@@ -38,6 +39,9 @@ impl Writer<'_> {
         let Some(first) = records.first().map(|record| record.entry.position.0) else {
             return Ok(());
         };
+        if first + records.len() as u64 > self.state.read().get_size() {
+            self.resolve_invalid_tails(first)?;
+        }
         let mut index = 0;
         while index < records.len() {
             let position = first + index as u64;

@@ -39,6 +39,11 @@ impl Writer<'_> {
         starts.into_iter().try_for_each(|start| self.seal_segment(start))
     }
 
+    /// Seals each nonempty open segment other than the last.
+    pub fn seal_earlier_segments(&mut self) -> Result<(), StorageError> {
+        self.seal_segments(|_, next_start| next_start < u64::MAX)
+    }
+
     /// Seals the open segments that cannot grow, whose index was lost or could not be written.
     pub(super) fn seal_complete_segments(&mut self) -> Result<(), StorageError> {
         self.seal_segments(|end, next_start| end == next_start)
@@ -51,8 +56,12 @@ impl Writer<'_> {
         };
         let (file, is_empty) = (open.file.clone(), summary.positions.is_empty());
         let index = encode_index(summary, &open.nodes, &open.group_offsets, &open.id_keys);
+        let is_unread = state.unread_starts.contains(&start);
         drop(state);
-        if is_empty {
+        if is_empty && is_unread {
+            self.unload_segment(start);
+            return Ok(());
+        } else if is_empty {
             return self.remove_segment(start);
         }
         file.sync()?;

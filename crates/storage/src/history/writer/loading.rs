@@ -44,7 +44,7 @@ impl Writer<'_> {
         let unread_starts = self.state.read().unread_starts.clone();
         unread_starts.into_iter().try_for_each(|start| self.reload_segment(start))?;
         self.remove_pruned()?;
-        self.seal_segments(|_, next_start| next_start < u64::MAX)?;
+        self.seal_earlier_segments()?;
         for position in damaged_positions {
             self.record_damaged_groups(position)?;
         }
@@ -118,18 +118,22 @@ impl Writer<'_> {
         start.map_or(Ok(()), |start| self.reload_segment(start))
     }
 
-    /// Reads the unread entries of the file at `start` again, if they begin in a gap.
-    pub fn reload_segment(&mut self, start: u64) -> Result<(), StorageError> {
+    /// Returns the gap that begins with the unread entries of the file at `start`.
+    pub(super) fn find_unread_gap(&self, start: u64) -> Option<Range<u64>> {
         let state = self.state.read();
         let loaded_end = state.segments.get(start).map(|segment| segment.summary.positions.end);
         let (first_unread, end) = (loaded_end.unwrap_or(start), state.find_next_start(start));
         let is_gap =
             first_unread < end.min(state.get_size()) && state.find_segment(first_unread).is_none();
-        if !is_gap || !state.unread_starts.contains(&start) {
+        (is_gap && state.unread_starts.contains(&start)).then_some(first_unread..end)
+    }
+
+    /// Reads the unread entries of the file at `start` again, if they begin in a gap.
+    pub fn reload_segment(&mut self, start: u64) -> Result<(), StorageError> {
+        let Some(Range { start: first_unread, end }) = self.find_unread_gap(start) else {
             return Ok(());
-        }
-        drop(state);
-        if loaded_end.is_some() {
+        };
+        if self.state.read().segments.get(start).is_some() {
             self.try_scan(start..end, first_unread + 1)?;
         } else {
             self.load_segment(start..end, self.read_restored_summary(start))?;

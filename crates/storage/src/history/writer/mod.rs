@@ -11,6 +11,7 @@ mod loading;
 mod removal;
 mod repair;
 mod scanning;
+mod tails;
 
 use parking_lot::{MutexGuard, RwLock};
 
@@ -87,7 +88,9 @@ impl Writer<'_> {
     }
 
     fn set_unread(&mut self, start: u64, is_unread: bool) {
-        let starts = &mut self.state.write().unread_starts;
+        let mut state = self.state.write();
+        state.invalid_tail_starts.remove(&start);
+        let starts = &mut state.unread_starts;
         if is_unread {
             starts.insert(start)
         } else {

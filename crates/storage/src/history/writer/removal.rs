@@ -30,6 +30,14 @@ impl Writer<'_> {
                 self.scan_positions(start..size, false)?
             }
         }
+        let state = self.state.read();
+        let last_start = state.segments.get_last().map_or(0, Segment::get_start);
+        let unread_starts: Vec<_> = state.unread_starts.range(last_start..).copied().collect();
+        drop(state);
+        // Only a scan tells corruption from a read error.
+        for start in unread_starts.into_iter().rev() {
+            self.scan_positions(start..size, false)?;
+        }
         self.reopen_last_segment()?;
         let state = self.state.read();
         let last_start = state.segments.get_last().map_or(0, Segment::get_start);

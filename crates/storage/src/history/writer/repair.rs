@@ -7,7 +7,7 @@ use crate::StorageError;
 use crate::frame::Format;
 use crate::history::index::{IndexFile, get_index_path};
 use crate::history::reader::{Damage, DamagedGroup};
-use crate::history::segment::{Record, Segment, get_entries_path, get_id_key};
+use crate::history::segment::{Record, Segment, get_entries_path, get_id_key, parse_entries};
 use crate::volume::File;
 
 /// Adjacent groups share a write, since a partial write of an unreadable page fails.
@@ -15,8 +15,29 @@ struct GroupWrite {
     file: File,
     offset: u64,
     bytes: Vec<u8>,
-    /// The first position and the byte range in `file` of each group.
-    groups: Vec<(u64, Range<u64>)>,
+}
+
+/// The frames of a group in an entries file.
+struct GroupLocation {
+    file: File,
+    byte_range: Range<u32>,
+    positions: Range<u64>,
+}
+
+impl GroupLocation {
+    /// Returns the position and the offset after the group's leading intact entries below `max_end`.
+    fn find_intact_end(&self, max_end: u64) -> Result<(u64, u64), StorageError> {
+        let (mut position, mut offset) = (self.positions.start, u64::from(self.byte_range.start));
+        if position < max_end {
+            let end = self.file.get_length()?.min(self.byte_range.end.into());
+            let bytes =
+                self.file.read_readable_bytes(offset, end.saturating_sub(offset) as usize)?;
+            for frame in parse_entries(&bytes, position..max_end.min(self.positions.end)) {
+                (position, offset) = (position + 1, offset + frame.get_length() as u64);
+            }
+        }
+        Ok((position, offset))
+    }
 }
 
 impl Writer<'_> {
@@ -67,7 +88,7 @@ impl Writer<'_> {
         while !unverified.is_empty() {
             let Range { start, end } = segment.summary.get_group_positions(unverified.start);
             if let Some(Err(error)) = ignore_damage(segment.read_group(self.volume, start))? {
-                damaged.push((start, DamagedGroup { end, error }));
+                damaged.push((start, DamagedGroup { end, next_position: start, error }));
             }
             unverified.start = end;
         }
@@ -154,60 +175,75 @@ impl Writer<'_> {
         Ok(Some(summary.get_group_positions(summary.positions.end - 1).start))
     }
 
-    /// Overwrites each damaged group that the consecutive `records` cover. A segment's encoding is
+    /// Overwrites the entries of damaged groups with the consecutive `records`. A segment's encoding is
     /// deterministic, so the entries return to their offsets.
     pub fn restore_groups(&mut self, records: &[Record]) -> Result<(), StorageError> {
         let Some(first) = records.first().map(|record| record.entry.position.0) else {
             return Ok(());
         };
-        let covered = first..first + records.len() as u64;
-        let damaged: Vec<_> =
-            self.state.read().damaged_groups.range(covered).map(|(start, _)| *start).collect();
-        let mut writes = Vec::<GroupWrite>::new();
-        for position in damaged {
+        let state = self.state.read();
+        let earlier = state.damaged_groups.range(..first + records.len() as u64).rev();
+        let overlapping = earlier.take_while(|(_, group)| group.end > first);
+        let damaged: Vec<_> = overlapping.map(|(position, _)| *position).collect();
+        drop(state);
+        let (mut writes, mut locations) = (Vec::<GroupWrite>::new(), Vec::new());
+        for position in damaged.into_iter().rev() {
             let state = self.state.read();
             let Some(segment) = state.find_segment(position) else { continue };
             let (start, positions) =
                 (segment.summary.positions.start, segment.summary.get_group_positions(position));
-            let location = segment.locate_group(self.volume, position).and_then(|(file, range)| {
-                let header = segment.recover_header(self.volume)?;
-                Ok((file, u64::from(range.start)..u64::from(range.end), header))
-            });
+            let result =
+                segment.locate_group(self.volume, position).and_then(|(file, byte_range)| {
+                    let header = segment.recover_header(self.volume)?;
+                    Ok((GroupLocation { file, byte_range, positions }, header))
+                });
             drop(state);
-            let indices = (positions.start - first) as usize..(positions.end - first) as usize;
-            // A part of a group stays damaged, but may complete the previous group's last page.
-            let records = &records[indices.start..indices.end.min(records.len())];
-            let is_unreadable = location.as_ref().is_err_and(StorageError::is_unreadable);
-            let Some((file, range, header)) = ignore_damage(location)? else {
+            let is_unreadable = result.as_ref().is_err_and(StorageError::is_unreadable);
+            let Some((location, header)) = ignore_damage(result)? else {
                 self.repair_damage(Damage::Segment { start, is_unreadable })?;
                 continue;
             };
-            // The first group shares a page with the header.
-            let mut bytes = if position == start { header.encode_frame() } else { Vec::new() };
-            let offset = range.start - bytes.len() as u64;
-            for Record { entry, id, .. } in records {
-                header.encoding.append_entry(&mut bytes, get_id_key(id), entry);
-            }
-            match writes.last_mut() {
-                Some(write)
-                    if write.file.get_path() == file.get_path()
-                        && write.offset + write.bytes.len() as u64 == offset =>
-                {
-                    write.bytes.extend(bytes);
-                    write.groups.push((position, range));
+            // The index has no offset within a group, so the earlier entries must be intact.
+            let (position, offset) = location.find_intact_end(first)?;
+            if let Some(first_index) = position.checked_sub(first) {
+                // The first group shares a page with the header.
+                let mut bytes = if position == start { header.encode_frame() } else { Vec::new() };
+                let (file, offset) = (location.file.clone(), offset - bytes.len() as u64);
+                let end_index = records.len().min((location.positions.end - first) as usize);
+                for Record { entry, id, .. } in &records[first_index as usize..end_index] {
+                    header.encoding.append_entry(&mut bytes, get_id_key(id), entry);
                 }
-                _ => {
-                    writes.push(GroupWrite { file, offset, bytes, groups: vec![(position, range)] })
+                match writes.last_mut() {
+                    Some(write)
+                        if write.file.get_path() == file.get_path()
+                            && write.offset + write.bytes.len() as u64 == offset =>
+                    {
+                        write.bytes.extend(bytes);
+                    }
+                    _ => writes.push(GroupWrite { file, offset, bytes }),
                 }
             }
+            locations.push(location);
         }
+        for GroupWrite { file, offset, bytes } in &writes {
+            file.overwrite_damage(*offset, bytes)?;
+            file.sync()?;
+        }
+        self.record_restored_entries(&locations)
+    }
+
+    /// Reads back the damaged groups at `locations`, and records where backfill continues in each.
+    fn record_restored_entries(&mut self, locations: &[GroupLocation]) -> Result<(), StorageError> {
         let mut restored = Vec::new();
-        for GroupWrite { file, offset, bytes, groups } in &writes {
-            let Range { start, end } = file.overwrite_damage(*offset, bytes)?;
-            let whole = groups.iter().filter(|(_, range)| start <= range.start && range.end <= end);
-            restored.extend(whole.map(|(position, _)| *position));
+        for location in locations {
+            let Range { start, end } = location.positions;
+            let (next_position, _) = location.find_intact_end(end)?;
+            if next_position == end {
+                restored.push(start);
+            } else if let Some(group) = self.state.write().damaged_groups.get_mut(&start) {
+                group.next_position = next_position;
+            }
         }
-        writes.iter().try_for_each(|write| write.file.sync())?;
         self.clear_damage(&restored);
         Ok(())
     }

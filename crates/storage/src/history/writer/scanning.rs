@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::tails::truncate_entries;
 use super::{Writer, ignore_damage, read_either_copy};
 use crate::StorageError;
 use crate::frame::Format;
@@ -50,7 +51,7 @@ impl Writer<'_> {
         Ok(())
     }
 
-    /// Scans the segment at `start` up to `end`, and truncates what follows unless that is unreadable.
+    /// Scans the segment at `start` up to `end`, and keeps the bytes after an invalid or unreadable entry.
     /// Returns false and changes nothing if no entry is readable or damage precedes position `min_end`.
     pub(super) fn try_scan(
         &mut self,
@@ -78,6 +79,10 @@ impl Writer<'_> {
             Err(error) if error.is_unreadable() || (error.is_damage() && min_end > start) => {
                 return Ok(false);
             }
+            Err(error) if error.is_damage() => {
+                self.publish_segment(start, None);
+                return self.keep_invalid_tail(start, 0).map(|()| true);
+            }
             result => ignore_damage(result)?,
         };
         let Some((segment, scan_end)) = result else {
@@ -94,25 +99,38 @@ impl Writer<'_> {
         }
         self.remove_index(start)?;
         let (path, offset) = (file.get_path(), u64::from(segment.summary.file_length));
-        if scan_end == ScanEnd::ReadError {
-            tracing::warn!(path, offset, "cannot read the rest of a history segment");
-        } else if offset < file.get_length()? {
-            tracing::warn!(path, offset, "truncating the history");
-            file.truncate(offset)?;
-            file.sync()?;
+        let has_later_gap = self.state.read().segments.iter_gaps().any(|gap| gap.start >= end);
+        match scan_end {
+            ScanEnd::ReadError => {
+                tracing::warn!(path, offset, "cannot read the rest of a history segment");
+                self.set_unread(start, true);
+            }
+            ScanEnd::InvalidEntry => self.keep_invalid_tail(start, offset)?,
+            // The file may have the only copy of the entries in that gap.
+            ScanEnd::Complete if has_later_gap => {
+                self.set_unread(start, offset < file.get_length()?)
+            }
+            ScanEnd::Complete => {
+                truncate_entries(file, offset)?;
+                self.set_unread(start, false);
+            }
         }
-        self.set_unread(start, scan_end == ScanEnd::ReadError);
         self.publish_segment(start, Some(segment));
         self.limit_open_segments(start).map(|()| true)
     }
 
     /// Lists the files, because a start may not have loaded the later segments yet.
-    fn is_last_readable_file(&self, start: u64) -> Result<bool, StorageError> {
+    pub(super) fn is_last_readable_file(&self, start: u64) -> Result<bool, StorageError> {
         for shard in iter_shards(self.volume, start) {
             let starts = self.volume.list_numbers(&shard.get_directory(), ENTRIES_EXTENSION)?;
-            let unread_starts = &self.state.read().unread_starts;
+            let state = self.state.read();
+            let is_readable = |other: &u64| {
+                let is_invalid = state.invalid_tail_starts.contains(other)
+                    && state.segments.get(*other).is_none();
+                !is_invalid && !state.unread_starts.contains(other)
+            };
             let mut later_starts = starts.iter().filter(|other| shard.starts.contains(other));
-            if later_starts.any(|other| *other > start && !unread_starts.contains(other)) {
+            if later_starts.any(|other| *other > start && is_readable(other)) {
                 return Ok(false);
             }
         }
