@@ -255,7 +255,7 @@ impl Config {
     }
 
     /// The file whose content changes when the machine's memory is restored from a snapshot.
-    /// `deploy/handoff-vm-generation.rules` writes the default one. It need not exist.
+    /// `deploy/handoff-vm-generation.service` writes the default one. It need not exist.
     pub fn get_vm_generation_file(&self) -> PathBuf {
         self.vm_generation_file.clone().unwrap_or_else(|| "/run/handoff-vm-generation".into())
     }

@@ -64,10 +64,11 @@ fn compute_directory_id(data_directory: &Path) -> io::Result<Hash> {
     Ok(hash_parts(&[&encode(&(metadata.dev(), metadata.ino(), created_at_ns))]))
 }
 
-/// Returns the default hash if the file does not exist.
+/// Returns the default hash if the file is empty or does not exist.
 fn read_vm_generation(path: &Path) -> io::Result<Hash> {
     match File::open(path).and_then(read_limited) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Hash::default()),
+        Ok(bytes) if bytes.is_empty() => Ok(Hash::default()),
         result => Ok(hash_parts(&[&result?])),
     }
 }
@@ -212,8 +213,8 @@ impl WitnessFiles {
             Ok(directory) => directory,
             // A witness that this node has written may become readable again.
             Err(error) if update.identities.iter().any(|key| self.has_own_file(key)) => {
-                for identity in &update.identities {
-                    std::fs::remove_file(self.get_path(identity)).ok();
+                for path in update.identities.iter().flat_map(|key| self.list_paths(key)) {
+                    std::fs::remove_file(path).ok();
                 }
                 let is_removed = !update.identities.iter().any(|key| self.has_own_file(key));
                 return if is_removed { Ok(Err(error)) } else { Err(error) };
@@ -235,9 +236,16 @@ impl WitnessFiles {
         Ok(result)
     }
 
+    /// Lists every file that [`WitnessStore::read_witness`] may take as the witness of `identity`.
+    fn list_paths(&self, identity: &PublicKey) -> [PathBuf; 2] {
+        [self.get_path(identity), self.path.join(self.get_unused_file_name(identity))]
+    }
+
     fn has_own_file(&self, identity: &PublicKey) -> bool {
-        let metadata = self.get_path(identity).symlink_metadata();
-        metadata.is_ok_and(|metadata| metadata.uid() == get_user_id(&self.inherited_owner))
+        self.list_paths(identity).iter().any(|path| {
+            let metadata = path.symlink_metadata();
+            metadata.is_ok_and(|metadata| metadata.uid() == get_user_id(&self.inherited_owner))
+        })
     }
 
     fn describe_error(&self, error: io::Error) -> FileError {
@@ -410,6 +418,17 @@ mod tests {
     }
 
     #[test]
+    fn a_vote_ends_the_witness_of_an_unused_key_while_the_directory_is_unusable() {
+        let (config, _root) = create_config();
+        create_unused_witness(&config, &KEY).unwrap();
+        let files = open_files(&config);
+        std::fs::set_permissions(&files.path, PermissionsExt::from_mode(0o777)).unwrap();
+        files.write_witnesses(&build_update(1)).unwrap();
+        std::fs::set_permissions(&files.path, PermissionsExt::from_mode(0o700)).unwrap();
+        assert_eq!(files.read_witness(&KEY), None);
+    }
+
+    #[test]
     fn a_directory_on_a_disk_or_behind_a_link_holds_no_witness() {
         let (config, root) = create_config();
         let link = root.path().join("link");
@@ -425,9 +444,37 @@ mod tests {
     }
 
     #[test]
+    fn the_deployed_script_changes_the_generation_once_for_each_report_of_the_kernel() {
+        const SCRIPT: &str =
+            concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/handoff-vm-generation.sh");
+        const REPORT: &str = "random: crng reseeded due to virtual machine fork";
+        let (config, root) = create_config();
+        let (log_path, mut log) = (root.path().join("kmsg"), String::new());
+        for (record, is_restore) in [
+            ("5,7,1000,-;random: crng init done".into(), false),
+            (format!("13,8,2000,-;{REPORT}"), false),
+            (format!("5,9,3000,-;{REPORT}"), true),
+            (format!("5,10,4000,-,caller=T9;{REPORT}"), true),
+            ("6,11,5000,-;eth0: link up".into(), false),
+        ] {
+            let files = open_files(&config);
+            log += &format!("{record}\n");
+            std::fs::write(&log_path, &log).unwrap();
+            let mut command = std::process::Command::new(SCRIPT);
+            assert!(
+                command.args([&log_path, &files.vm_generation_file]).status().unwrap().success()
+            );
+            assert_eq!(files.write_witnesses(&build_update(1)).is_err(), is_restore, "{record}");
+        }
+    }
+
+    #[test]
     fn a_new_vm_generation_stops_the_writer_and_marks_the_witness_as_restored() {
         let (config, _root) = create_config();
         let files = open_files(&config);
+        files.write_witnesses(&build_update(1)).unwrap();
+        // The first start of the service creates an empty file.
+        std::fs::write(config.get_vm_generation_file(), "").unwrap();
         files.write_witnesses(&build_update(1)).unwrap();
         std::fs::write(config.get_vm_generation_file(), "2").unwrap();
         let error = files.write_witnesses(&build_update(2)).unwrap_err().to_string();
