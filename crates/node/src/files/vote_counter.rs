@@ -2,7 +2,8 @@
 //!
 //! The counter is never ahead of a record that was durable, so a record behind it was rolled back.
 //! The counter may lag, which only hides a rollback of that length. The file also holds the key's seal, which
-//! therefore outlives the data directory.
+//! therefore outlives the data directory. Before another chain overwrites a sealed counter, it is copied
+//! to a file whose name has its genesis hash.
 
 use std::fs::File;
 use std::io::{self, Seek, Write};
@@ -12,7 +13,7 @@ use handoff_storage::check_file_identity;
 use handoff_types::{Epoch, Hash, Round};
 use serde::{Deserialize, Serialize};
 
-use super::{FileError, Visibility, WriteMode, read_json, write_file};
+use super::{FileError, Visibility, WriteMode, read_json, write_file, write_json};
 
 const COUNTER_FORMAT_VERSION: u32 = 1;
 /// The content is padded to this size, so an update changes one disk sector and no metadata.
@@ -34,8 +35,16 @@ pub struct VoteCounterFile {
     genesis_hash: Hash,
     counter: (Epoch, Round),
     is_sealed: bool,
+    /// The sealed content of another chain, which the next write replaces.
+    foreign_seal: Option<Content>,
     /// The file of the last write, if that succeeded. It has its padded size.
     written_file: Option<File>,
+}
+
+fn get_seal_path(path: &Path, genesis_hash: Hash) -> PathBuf {
+    let mut name = path.as_os_str().to_owned();
+    name.push(format!(".{genesis_hash}.sealed"));
+    name.into()
 }
 
 impl VoteCounterFile {
@@ -53,7 +62,10 @@ impl VoteCounterFile {
 
     /// Like [`VoteCounterFile::read`], but also accepts a sealed file.
     pub fn read_for_recovery(path: &Path, genesis_hash: Hash) -> Result<Self, FileError> {
-        let (mut counter, mut is_sealed) = Default::default();
+        let (mut counter, mut foreign_seal) = Default::default();
+        let seal_path = get_seal_path(path, genesis_hash);
+        let mut is_sealed =
+            seal_path.try_exists().map_err(|error| FileError::new(&seal_path, error))?;
         if path.try_exists().map_err(|error| FileError::new(path, error))? {
             let content: Content = read_json(path).map_err(|error| {
                 let advice =
@@ -68,10 +80,20 @@ impl VoteCounterFile {
                 return Err(FileError::new(path, cause));
             }
             if content.genesis_hash == genesis_hash {
-                (counter, is_sealed) = ((content.epoch, content.round), content.is_sealed);
+                counter = (content.epoch, content.round);
+                is_sealed |= content.is_sealed;
+            } else if content.is_sealed {
+                foreign_seal = Some(content);
             }
         }
-        Ok(Self { path: path.to_owned(), genesis_hash, counter, is_sealed, written_file: None })
+        Ok(Self {
+            path: path.to_owned(),
+            genesis_hash,
+            counter,
+            is_sealed,
+            foreign_seal,
+            written_file: None,
+        })
     }
 
     pub fn get_counter(&self) -> (Epoch, Round) {
@@ -94,6 +116,14 @@ impl VoteCounterFile {
 
     /// Writes `counter` durably. Only a recovery that replaces the safety record may lower it.
     pub fn write_counter(&mut self, counter: (Epoch, Round)) -> Result<(), FileError> {
+        if let Some(content) = &self.foreign_seal {
+            write_json(
+                &get_seal_path(&self.path, content.genesis_hash),
+                content,
+                WriteMode::Replace,
+            )?;
+            self.foreign_seal = None;
+        }
         let ((epoch, round), genesis_hash, is_sealed) =
             (counter, self.genesis_hash, self.is_sealed);
         let content = Content {
@@ -157,6 +187,20 @@ mod tests {
         std::fs::remove_file(&path).unwrap();
         file.raise_counter((Epoch(2), Round(4))).unwrap();
         file.check_identity().unwrap_err();
+    }
+
+    #[test]
+    fn a_seal_outlives_a_run_on_another_chain() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, other_hash) = (directory.path().join("node.key.counter"), Hash([2; 32]));
+        VoteCounterFile::read(&path, GENESIS_HASH).unwrap().write_seal().unwrap();
+        VoteCounterFile::read(&path, other_hash)
+            .unwrap()
+            .raise_counter((Epoch(1), Round(1)))
+            .unwrap();
+        assert!(VoteCounterFile::read(&path, other_hash).is_ok());
+        let error = VoteCounterFile::read(&path, GENESIS_HASH).err().unwrap().to_string();
+        assert!(error.contains("has sealed this key"), "{error}");
     }
 
     #[test]
