@@ -140,6 +140,7 @@ pub fn list_messages() -> Vec<Vec<u8>> {
         follow,
         ConsensusRequest::IdentityKeys,
         ConsensusRequest::SignedVotes,
+        ConsensusRequest::CoveredKeys,
     ]);
 
     let (key, next_id) = (fixture.genesis_key.get_id(), next_key.get_id());

@@ -51,7 +51,8 @@ pub use process::{abort_on_panic, write_final_output};
 pub use profiles::list_profiles;
 pub use runtime::{Hooks, NodeError, StartOptions, WrapActors, run_application_node, run_node};
 pub use signer_commands::{
-    fetch_signer_status, fetch_signer_votes, get_node_name, list_signer_nodes, promote_standby,
+    fetch_signer_covered_keys, fetch_signer_status, fetch_signer_votes, get_node_name,
+    list_signer_nodes, promote_standby,
 };
 pub use signer_process::{initialize_signer, run_signer};
 pub use stores::open_stored_log;

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 use handoff_remote_signer::lease::LEASE_TIMEOUT;
 use handoff_remote_signer::protocol::{NodeStatus, SignedVotes, SignerStatus};
 use handoff_remote_signer::{
-    Credentials, fetch_signed_votes, fetch_status, list_nodes, promote_node,
+    Credentials, fetch_covered_keys, fetch_signed_votes, fetch_status, list_nodes, promote_node,
 };
-use handoff_types::Hash;
+use handoff_types::{Hash, PublicKey};
 
 use crate::NodeError;
 use crate::files::{Config, FileError};
@@ -50,6 +50,14 @@ pub fn fetch_signer_votes(
 ) -> Result<Option<SignedVotes>, NodeError> {
     let fetch = |_| call_signer(config, genesis_hash, fetch_signed_votes);
     config.remote_signer.as_ref().map(fetch).transpose()
+}
+
+/// Returns the keys of which the signer's record is known to have every vote.
+pub fn fetch_signer_covered_keys(
+    config: &Config,
+    genesis_hash: Hash,
+) -> Result<Vec<PublicKey>, NodeError> {
+    call_signer(config, genesis_hash, fetch_covered_keys)
 }
 
 pub fn list_signer_nodes(

@@ -126,11 +126,6 @@ pub struct RemoteSigner {
     _stop: oneshot::Sender<Infallible>,
 }
 
-/// Returns the id of the running kernel, which its containers share. It is `None` outside Linux.
-pub fn read_boot_id() -> Option<String> {
-    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
-}
-
 pub(crate) fn build_runtime() -> io::Result<Runtime> {
     Builder::new_current_thread().enable_all().build()
 }

@@ -4,7 +4,7 @@
 use std::io;
 
 use handoff_signer::Seal;
-use handoff_types::Hash;
+use handoff_types::{Hash, PublicKey};
 
 use crate::Credentials;
 use crate::channel::{limit_time, read_message, write_frame};
@@ -43,6 +43,13 @@ pub fn fetch_signed_votes(address: &str, credentials: &Credentials) -> io::Resul
     match send_request(address, credentials, Request::Consensus(ConsensusRequest::SignedVotes))? {
         Response::SignedVotes(votes) => Ok(*votes),
         _ => Err(io::Error::other("expected a safety record as the response")),
+    }
+}
+
+pub fn fetch_covered_keys(address: &str, credentials: &Credentials) -> io::Result<Vec<PublicKey>> {
+    match send_request(address, credentials, Request::Consensus(ConsensusRequest::CoveredKeys))? {
+        Response::CoveredKeys(keys) => Ok(keys),
+        _ => Err(io::Error::other("expected covered keys as the response")),
     }
 }
 

@@ -16,6 +16,7 @@
 //!   a vote's timeout, the signer counts as down until it signs again, or for 30 s.
 //! - A node is not ready after 32 refused votes in a row.
 
+mod boot_id;
 mod channel;
 mod client;
 mod commands;
@@ -33,9 +34,12 @@ mod service;
 mod session;
 mod workers;
 
+pub use boot_id::read_boot_id;
 pub use channel::Credentials;
-pub use client::{LeaseState, LinkStatus, NodeLink, RemoteSigner, read_boot_id};
-pub use commands::{fetch_signed_votes, fetch_status, list_nodes, promote_node, seal_signer};
+pub use client::{LeaseState, LinkStatus, NodeLink, RemoteSigner};
+pub use commands::{
+    fetch_covered_keys, fetch_signed_votes, fetch_status, list_nodes, promote_node, seal_signer,
+};
 pub use record::{RecordFile, encode_first_record};
 pub use server::serve_nodes;
 pub use service::SigningService;

@@ -11,7 +11,7 @@ use handoff_crypto::{ConsensusSignature, PartialSignature, Transcript, hash_part
 use handoff_signer::{Seal, VoteRequest};
 use handoff_types::{
     Certificate, Checkpoint, Epoch, HandoffStatement, Hash, Height, KeySession, Lineage,
-    MultiSignature, ProtocolVersion, RecoveryProof, Round, SafetyRecord, SignedHandoff,
+    MultiSignature, ProtocolVersion, PublicKey, RecoveryProof, Round, SafetyRecord, SignedHandoff,
     ValidatorKeys, ValidatorSet, encode,
 };
 use zeroize::ZeroizeOnDrop;
@@ -119,6 +119,8 @@ pub enum ConsensusRequest {
     },
     /// Asks for [`SignedVotes`]. An intact recovery report needs them.
     SignedVotes,
+    /// Asks for the keys that the signer's record has covered since an offer. A new record has none.
+    CoveredKeys,
 }
 
 impl ConsensusRequest {
@@ -227,4 +229,5 @@ pub enum Response {
     LeasePostponed,
     Nodes(Vec<NodeStatus>),
     SignedVotes(Box<SignedVotes>),
+    CoveredKeys(Vec<PublicKey>),
 }

@@ -162,13 +162,24 @@ impl RecordFile {
             return Err(io::Error::other(format!("expected {expected} bytes, found {actual}")));
         }
         let copies: io::Result<Vec<_>> = bytes.chunks(COPY_BYTES).filter_map(decode_copy).collect();
-        let newest = copies?.into_iter().max_by_key(|(sequence, _)| *sequence);
-        let (sequence, record) = newest.ok_or(io::Error::other("every copy is damaged"))?;
+        let copies = copies?;
+        let has_both_slots = copies.windows(2).any(|pair| pair[0].0 != pair[1].0);
+        let newest = copies.into_iter().max_by_key(|(sequence, _)| *sequence);
+        let (sequence, mut record) = newest.ok_or(io::Error::other("every copy is damaged"))?;
         if record.genesis_hash != genesis_hash {
             let actual = record.genesis_hash;
             return Err(io::Error::other(format!(
                 "it belongs to genesis {actual}, expected {genesis_hash}"
             )));
+        }
+        // A torn write released no signature, but later damage to the newest slot looks the same.
+        if !has_both_slots {
+            tracing::warn!(
+                path = %path.display(),
+                "a slot of the record is damaged, so the record may lack its last write: it covers \
+                 no key until a recovered node has offered its own record"
+            );
+            record.covered_keys.clear();
         }
         // A killed signer may have left the newest slot in the page cache.
         file.sync_data()?;

@@ -336,6 +336,10 @@ impl State {
                 let votes = SignedVotes { generation_number, record };
                 return Ok(Decision::Respond(Response::SignedVotes(votes.into())));
             }
+            ConsensusRequest::CoveredKeys => {
+                let keys = self.record.covered_keys.clone();
+                return Ok(Decision::Respond(Response::CoveredKeys(keys)));
+            }
             ConsensusRequest::Status => {}
         }
         Ok(Decision::Respond(Response::Status(SignerStatus {

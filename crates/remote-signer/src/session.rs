@@ -14,11 +14,12 @@ use std::time::{Duration, Instant};
 
 use handoff_signer::{Keyring, VoteOutcome};
 use handoff_types::limits::MAX_KEYRING_KEYS;
-use handoff_types::{Epoch, EpochState, Lineage, RecoveryProof};
+use handoff_types::{Epoch, EpochState, Lineage, RecoveryProof, ValidatorKeys};
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::MissedTickBehavior;
 
+use crate::boot_id::are_distinct_kernels;
 use crate::channel::{Stream, read_message, write_frame};
 use crate::client::{LeaseState, Link, MAX_PENDING_REQUESTS, Waiter};
 use crate::protocol::{
@@ -47,6 +48,8 @@ struct State {
     needs_lease: bool,
     needs_identity_keys: bool,
     needs_follow: bool,
+    /// The signer's generation and keys when it last accepted an offer on this connection.
+    accepted_offer: Option<(u64, Vec<ValidatorKeys>)>,
     follow_refusal: Option<String>,
     refused_vote_count: u32,
     vote_refusal: Option<String>,
@@ -293,14 +296,21 @@ impl<'a> Session<'a> {
                     (state.refused_vote_count >= MAX_REFUSED_VOTES).then_some(cause);
             }
             (Waiter::Lease, Response::Lease(lease)) => {
+                // A signer that has had no standby does not send its record.
+                let has_offered =
+                    state.status.as_ref().zip(state.accepted_offer.as_ref()).is_some_and(
+                        |(status, (number, keys))| {
+                            (lease.generation_number, &status.keys) == (*number, keys)
+                        },
+                    );
                 let is_covered = |keyring: &Keyring| {
-                    lease.record.as_ref().is_none_or(|record| {
+                    lease.record.as_ref().map_or(has_offered, |record| {
                         let covered_keys = record.covered_keys.as_deref().unwrap_or_default();
                         lease.is_record_current
                             && keyring.iter_identities().all(|key| covered_keys.contains(&key))
                     })
                 };
-                let needs_offer = !self.keyring.borrow().as_ref().is_none_or(is_covered);
+                let needs_offer = !self.keyring.borrow().as_ref().is_some_and(is_covered);
                 self.link.needs_offer.store(needs_offer, Ordering::Relaxed);
                 self.set_lease(LeaseState::Active(lease.into()));
             }
@@ -310,6 +320,9 @@ impl<'a> Session<'a> {
             }
             (Waiter::Lease, Response::LeasePostponed) => {}
             (Waiter::Lease, Response::Refused(cause)) => return Err(io::Error::other(cause)),
+            (Waiter::Offer, Response::Status(status)) => {
+                state.accepted_offer = Some((status.generation_number, status.keys));
+            }
             // The next heartbeat shows whether the signer still needs an offer.
             (Waiter::Offer, _) => {}
             (Waiter::Dkg(sender), response) => _ = sender.send(response),
@@ -329,7 +342,7 @@ impl<'a> Session<'a> {
                     !keyring.0.iter().map(|keys| keys.get_public_keys()).eq(&status.keys)
                 });
                 self.link.status.lock().witnessed_progress =
-                    (status.boot_id != self.boot_id).then_some(status.progress);
+                    are_distinct_kernels(&status.boot_id, &self.boot_id).then_some(status.progress);
                 state.status = Some(status);
                 self.has_work.notify_one();
             }

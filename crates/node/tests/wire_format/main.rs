@@ -61,6 +61,7 @@ impl Format for Response {
             Self::LeasePostponed => "LeasePostponed".into(),
             Self::Nodes(nodes) => format!("Nodes({nodes:?})"),
             Self::SignedVotes(votes) => format!("SignedVotes({votes:?})"),
+            Self::CoveredKeys(keys) => format!("CoveredKeys({keys:?})"),
         }
     }
 }

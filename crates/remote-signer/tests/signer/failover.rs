@@ -102,3 +102,27 @@ fn a_restart_keeps_the_lease_number_and_the_covered_keys_but_needs_another_offer
     }
     assert_eq!(grant_lease(&service).record.unwrap().covered_keys, Some(Vec::new()));
 }
+
+#[test]
+fn a_record_covers_no_key_before_an_offer_or_after_the_loss_of_a_slot() {
+    let fixture = Fixture::new();
+    let count_covered_keys =
+        || match send_request(&fixture.start_service(), ConsensusRequest::CoveredKeys) {
+            Response::CoveredKeys(keys) => keys.len(),
+            _ => panic!("expected covered keys as the response"),
+        };
+    assert_eq!(count_covered_keys(), 0);
+    for round in [build_round(1, 0), build_round(1, 1)] {
+        let voting = VotingRecord { last_voted_round: round, ..Default::default() };
+        offer_record(&fixture.start_service(), 0, build_record(&fixture, voting));
+    }
+    assert_eq!(count_covered_keys(), 1);
+
+    let bytes = std::fs::read(fixture.get_record_path()).unwrap();
+    for slot in [0..bytes.len() / 2, bytes.len() / 2..bytes.len()] {
+        let mut damaged = bytes.clone();
+        damaged[slot].fill(0);
+        std::fs::write(fixture.get_record_path(), damaged).unwrap();
+        assert_eq!(count_covered_keys(), 0);
+    }
+}
