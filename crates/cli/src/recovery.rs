@@ -34,7 +34,7 @@ fn read_reports(files: &[PathBuf]) -> Result<Vec<NamedReport>> {
 }
 
 fn describe_next_step(has_remote_signer: bool, first_trusted_epoch: Option<Epoch>) -> String {
-    // Only its own node can detect every outdated report, and a quorum could start without that node.
+    // Only its own node can detect every outdated report, and no validator resumes from such a plan.
     let mut text =
         "Wait until `handoff recover apply` has succeeded on every node whose report is \
                     intact or has the plan's height. If it fails on one of them, all operators \
@@ -84,7 +84,7 @@ pub enum Command {
         /// The plan_hash on which all operators have agreed
         #[arg(long, value_name = "HASH")]
         plan_hash: Hash,
-        /// Apply a plan that may lose acknowledged transactions
+        /// Apply a plan that has a possible_loss
         #[arg(long)]
         accept_loss: bool,
     },

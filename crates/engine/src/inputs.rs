@@ -104,6 +104,8 @@ pub enum JournalInput {
     /// The lineage is stored after every earlier record is durable, and before any later one.
     Lineage(handoff_types::Lineage),
     HistoryConfirmed,
+    /// Replaces or removes the stored plan.
+    AppliedPlan(Option<handoff_storage::AppliedPlan>),
     /// Replaces the stored former validators that this node's routes need, with their addresses.
     FormerRelays(BTreeMap<PublicKey, String>),
     /// The state goes on to the snapshot writer once the journal is durable.

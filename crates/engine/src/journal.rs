@@ -68,6 +68,7 @@ impl Actor for JournalWriter {
                 self.storage.write_lineage(&lineage)?;
             }
             JournalInput::HistoryConfirmed => self.storage.mark_history_confirmed()?,
+            JournalInput::AppliedPlan(plan) => self.storage.write_applied_plan(plan.as_ref())?,
             JournalInput::FormerRelays(relays) => {
                 if let Err(error) = self.storage.write_former_relays(&relays) {
                     tracing::warn!(%error, "cannot store the former relays, so a restart forgets them");

@@ -12,6 +12,7 @@ mod inputs;
 mod interface;
 mod journal;
 mod keys;
+mod last_entry;
 mod message;
 mod open;
 mod overflow;
@@ -41,6 +42,7 @@ pub use interface::{
     Actor, Actors, BoxedActor, Engine, EngineError, Host, MIN_CPU_BOUND_VALIDATOR_COUNT,
     MemberIdentity, Notification, Options, RecoveryState, ReplicaStatus, Setup,
 };
+pub use last_entry::{is_block_of_entry, read_last_entry};
 pub use message::{Delivery, MAX_REPLICA_MESSAGE_BYTES, Message, hash_proposal};
 pub use open::{open_engine, read_chain, read_lineage, read_states, suspend_voting};
 pub use overflow::{MAX_BACKLOG_BYTES, OverflowPolicy, QueuedInput};

@@ -136,6 +136,16 @@ pub enum Message {
         nonce: Barrier,
         round: Round,
     },
+    /// Asks a member of `epoch` for [`Message::PlanAttestation`].
+    PlanQuery {
+        plan_hash: Hash,
+        epoch: Epoch,
+    },
+    /// The sender has applied that recovery plan, and its record covers every vote of its own in `epoch`.
+    PlanAttestation {
+        plan_hash: Hash,
+        epoch: Epoch,
+    },
 }
 
 /// Returns what a leader signs for [`Message::SignedProposal`]. The header covers an inline payload.

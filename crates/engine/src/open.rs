@@ -27,7 +27,7 @@ use crate::snapshot_loader::{LoadedSnapshot, load_snapshot};
 use crate::snapshots::SnapshotWriter;
 use crate::synchronizer::SyncActor;
 use crate::verifier::Verifier;
-use crate::{Actors, Engine, EngineError, Options, Setup};
+use crate::{Actors, Engine, EngineError, Options, Setup, read_last_entry};
 
 type LoadBalances<'a> = &'a dyn Fn() -> Result<BalanceTable, String>;
 
@@ -37,10 +37,19 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     let (storage, recovered) = Storage::open_with_versions(setup.disk.clone(), versions)?;
     storage.bind_genesis(setup.genesis.compute_hash())?;
     storage.check_conflict()?;
+    let last_entry = read_last_entry(&storage.history);
     storage.history.withhold_entries();
 
     let is_record_lost = setup.options.is_restored || recovered.safety.is_none();
     let mut record = recovered.safety.unwrap_or_default();
+    let applied_plan = match storage.read_applied_plan() {
+        Err(error) if error.is_damage() => {
+            tracing::warn!(%error, "the state of the last recovery plan is unknown");
+            require_nonce(&storage, &mut record)?;
+            storage.write_applied_plan(None).map(|()| None)?
+        }
+        result => result?,
+    };
     if is_record_lost && !setup.options.is_observer {
         require_nonce(&storage, &mut record)?;
     }
@@ -133,6 +142,8 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     );
     replica.set_resume_floor(recovered.resume_floor);
     replica.set_journaled_height(journaled_height);
+    replica.set_last_entry(last_entry);
+    replica.set_applied_plan(applied_plan);
     match storage.read_former_relays() {
         Ok(relays) => replica.listed_peers = ListedPeers::new(relays),
         Err(error) => tracing::warn!(%error, "cannot read the former relays, so none is dialed"),

@@ -76,9 +76,10 @@ impl QueuedInput for JournalInput {
             Self::Append { records, .. } => OverflowPolicy::BackPressure {
                 size_bytes: records.iter().map(estimate_bytes).sum(),
             },
-            Self::Lineage(_) | Self::HistoryConfirmed | Self::FormerRelays(_) => {
-                OverflowPolicy::BackPressure { size_bytes: RECORD_BYTES }
-            }
+            Self::Lineage(_)
+            | Self::HistoryConfirmed
+            | Self::AppliedPlan(_)
+            | Self::FormerRelays(_) => OverflowPolicy::BackPressure { size_bytes: RECORD_BYTES },
             Self::Persist(_) => OverflowPolicy::KeepNewest,
         }
     }

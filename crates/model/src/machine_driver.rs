@@ -34,6 +34,8 @@ pub(crate) fn poll_after_longest_wait(
         previous_validators: totals,
         connected_peers: &[],
         has_reached_floor,
+        has_certified_history: true,
+        is_plan_attested: true,
     };
     machine.apply_input(Input::Poll(view), QUORUM_RESUME_DELAY) == Some(Output::Resume)
 }

@@ -10,7 +10,7 @@ use handoff_engine::TuningProfile;
 use handoff_signer::Seal;
 use handoff_types::{
     Block, Certificate, ChainHead, ChainId, Checkpoint, Epoch, Generation, Genesis, Hash, Height,
-    Lineage, Parameters, ProtocolVersion, PublicKey, Randomness, Round, SafetyRecord,
+    Lineage, LogEntry, Parameters, ProtocolVersion, PublicKey, Randomness, Round, SafetyRecord,
     SignedHandoff, Term, ValidatorSet, VoteDomains, encode, hex_encoded,
 };
 use serde::{Deserialize, Serialize};
@@ -67,6 +67,10 @@ pub struct Report {
     pub(crate) conflict: Option<String>,
     #[serde(with = "hex_encoded")]
     pub(crate) state: DiskState,
+    /// The history's last entry, if it is above `state.log_size`. [`Report::compute_hash`] covers it.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "hex_encoded")]
+    pub(crate) unexecuted_entry: Option<LogEntry>,
     /// The signatures on [`Report::compute_hash`] of keys that are permanently disabled.
     #[borsh(skip)]
     #[serde(with = "hex_encoded")]
@@ -338,7 +342,10 @@ impl Report {
     }
 
     pub fn compute_hash(&self) -> Hash {
-        hash_parts(&[b"handoff recovery report", &encode(self)])
+        // A report without that entry keeps the hash that release 0.6.0 has sealed.
+        let mut bytes = encode(self);
+        bytes.extend(self.unexecuted_entry.iter().flat_map(encode));
+        hash_parts(&[b"handoff recovery report", &bytes])
     }
 }
 
@@ -403,6 +410,7 @@ mod tests {
             initial_checkpoint: None,
             conflict: None,
             state: state.clone(),
+            unexecuted_entry: None,
             seals: Vec::new(),
         };
         report.state.record.bind_keys(report.identity_keys.clone());

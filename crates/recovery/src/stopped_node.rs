@@ -1,7 +1,7 @@
 //! The files of a node that is not running.
 //!
-//! A plan is applied in this order: its hash, the replaced locks, the unproven positions, the lineage,
-//! the journal, the history, the vote counter, the witnesses, then the removal of the nonce. After a
+//! A plan is applied in this order: its hash, the replaced locks, the unproven positions, the need for
+//! attestations, the lineage, the journal, the node's own attestation, the history, the vote counter, the witnesses, then the removal of the nonce. After a
 //! crash in between, applying the same plan again completes it. Voting is suspended before the lineage
 //! changes, so a node that starts instead never signs in the new generation with its old record.
 
@@ -12,15 +12,15 @@ use std::sync::Arc;
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use handoff_chain::{Application, Chain};
-use handoff_engine::{WitnessStore, read_lineage, read_states, suspend_voting};
+use handoff_engine::{WitnessStore, read_last_entry, read_lineage, read_states, suspend_voting};
 use handoff_node::files::{
     Config, FileError, VoteCounterFile, WitnessFiles, WriteMode, create_directories,
     is_absent_or_large, is_generated_key, propagate_owner, read_application_genesis, read_balances,
     read_json, reset_witnesses, write_json,
 };
 use handoff_node::{
-    fetch_signer_status, fetch_signer_votes, list_identities, list_signer_nodes, open_stored_log,
-    seal_keys,
+    fetch_signer_covered_keys, fetch_signer_status, fetch_signer_votes, list_identities,
+    list_signer_nodes, open_stored_log, seal_keys,
 };
 use handoff_resume::{RecordVersion, WitnessVerdict, compare_witnesses};
 use handoff_storage::{JournalRecord, OsDisk, Recovered, Storage, StorageError};
@@ -46,6 +46,8 @@ const REPLACED_LOCKS_FILE: &str = "recovery-replaced-locks.json";
 /// They take at most 1 MiB of a report's file.
 const MAX_FINGERPRINT_COUNT: usize = 1 << 16;
 const LATER_VOTES_REASON: &str = "the signer has later votes, which another node may have sent";
+const INCOMPLETE_SIGNER_REASON: &str = "the signer's record may lack the votes of another node, \
+    since no recovered node has completed that record";
 
 /// The source of [`Report::replaced_locks`].
 #[derive(Serialize, Deserialize)]
@@ -287,6 +289,9 @@ impl StoppedNode {
         if let Some(node) = list_signer_nodes(&self.config, report.genesis_hash)?.pop() {
             return Err(RecoveryError::RunningNode { name: node.name });
         }
+        if fetch_signer_covered_keys(&self.config, report.genesis_hash)?.is_empty() {
+            return Err(RecoveryError::NotIntact { reason: INCOMPLETE_SIGNER_REASON });
+        }
         let state = &mut report.state;
         // The merge must not forget an epoch that is live on this node.
         let first_live_epoch = state.epoch.max(state.record.first_epoch);
@@ -311,7 +316,11 @@ impl StoppedNode {
         let is_rolled_back = compare_witnesses(version, &witnesses) == WitnessVerdict::RolledBack;
         let is_replaced = fetch_signer_status(&self.config, report.genesis_hash)?
             .is_some_and(|signer| signer.has_standby && signer.progress > record.get_progress());
+        let is_unattested =
+            self.storage.read_applied_plan()?.is_some_and(|plan| !plan.is_attested());
         let reason = (report.state.find_rollback_reason())
+            .or(is_unattested
+                .then_some("its record is from a plan that no intact stake has attested"))
             .or(is_replaced.then_some(LATER_VOTES_REASON))
             .or(is_rolled_back.then_some("the key's witness shows a rollback"));
         reason.map_or(Ok(()), |reason| Err(RecoveryError::NotIntact { reason }))
@@ -418,6 +427,8 @@ impl StoppedNode {
                 last_commit: last_commit.map(|(_, proof)| proof.get_commit().0),
                 blocks,
             },
+            unexecuted_entry: read_last_entry(&self.storage.history)
+                .filter(|entry| entry.position.0 >= self.chain.get_log_size()),
             seals: Vec::new(),
         };
         report.remove_discarded_certificates(state.session.chain_id);
@@ -442,6 +453,7 @@ impl StoppedNode {
             Some(nonce) if nonce == report.nonce => {}
             _ => return Err(RecoveryError::NoMatchingReport),
         }
+        let applied_plan = plan.build_applied_plan(report);
         if !has_record {
             if !self.is_report_current(report, plan)? {
                 return Err(RecoveryError::NoMatchingReport);
@@ -452,6 +464,9 @@ impl StoppedNode {
             match plan.find_unproven_positions(report) {
                 Some(positions) => self.storage.history.mark_unproven(positions)?,
                 None => self.storage.history.release_unproven()?,
+            }
+            if applied_plan.as_ref().is_some_and(|plan| !plan.is_attested()) {
+                self.storage.write_applied_plan(applied_plan.as_ref())?;
             }
             if read_lineage(&self.storage, &self.chain)? != plan.lineage {
                 suspend_voting(&self.storage, &mut report.state.record.clone())?;
@@ -467,8 +482,10 @@ impl StoppedNode {
                 self.storage.journal.append(&entry)?;
             }
             self.storage.journal.sync()?;
-            restore_owner(&self.config)?;
         }
+        // The node attests the plan only once it can no longer vote from its old record.
+        self.storage.write_applied_plan(applied_plan.as_ref())?;
+        restore_owner(&self.config)?;
         if let Some(log_size) = plan.find_kept_log_size(report) {
             // The history may be ahead of every reported state.
             self.storage.discard_log_for_plan(log_size, self.chain.get_log_size())?;

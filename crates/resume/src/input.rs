@@ -67,6 +67,10 @@ pub struct LocalView<'a> {
     pub previous_validators: StakeTotals,
     pub connected_peers: &'a [PublicKey],
     pub has_reached_floor: bool,
+    /// Whether the executed and the certified blocks have every entry that the node has stored.
+    pub has_certified_history: bool,
+    /// It is false while the record is from a recovery plan whose intact reports may be outdated.
+    pub is_plan_attested: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

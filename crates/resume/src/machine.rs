@@ -205,6 +205,7 @@ impl ResumeMachine {
         own_response.record_state = self.get_record_state(own_response.record_state);
         self.interval.responses.insert(own_response.index, own_response);
         require(self.freshness != Freshness::Unknown, WaitReason::Unconfirmed)?;
+        require(view.has_certified_history, WaitReason::UncertifiedEntry)?;
         // Even in a later stall, the running validators get one stall timeout to respond.
         let has_response_time_elapsed = stall >= QUORUM_RESUME_DELAY.min(2 * view.stall_timeout);
         require(self.has_quorum(view.validators, has_response_time_elapsed), WaitReason::NoQuorum)?;
@@ -213,6 +214,7 @@ impl ResumeMachine {
             has_response_time_elapsed && self.peer_wait.total_duration >= MAX_PEER_WAIT;
         let is_peer_pending = view.connected_peers.iter().any(|peer| self.is_pending(peer, now));
         require(is_peer_wait_over || !is_peer_pending, WaitReason::PeerPending)?;
+        require(view.is_plan_attested, WaitReason::UnattestedPlan)?;
         require(view.has_reached_floor, WaitReason::BelowFloor)?;
         require(
             !self.has_lost_boundary_votes(view.previous_validators),

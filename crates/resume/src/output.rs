@@ -20,6 +20,8 @@ pub enum WaitReason {
     NoRecord,
     /// The record has no witness, and the operator has not confirmed it.
     Unconfirmed,
+    /// The history has an entry that no certified block leads to.
+    UncertifiedEntry,
     /// Too little stake has responded with a current record.
     NoQuorum,
     /// Running peers have not had the time to connect since the start.
@@ -28,6 +30,8 @@ pub enum WaitReason {
     PeerPending,
     /// A signed checkpoint or handoff is above the node's certified blocks.
     BelowFloor,
+    /// Too little stake has attested the recovery plan that wrote the record.
+    UnattestedPlan,
     /// Too much of the previous set lacks the block that ended its epoch.
     LostBoundaryVotes,
 }

@@ -19,6 +19,8 @@ const VIEW: LocalView = LocalView {
     previous_validators: TOTALS,
     connected_peers: &[],
     has_reached_floor: true,
+    has_certified_history: true,
+    is_plan_attested: true,
 };
 const OBSERVED_VIEW: LocalView = LocalView { connected_peers: &[OBSERVER], ..VIEW };
 
@@ -225,6 +227,8 @@ fn peers_without_a_challenge_delay_the_resumption_by_35_s_in_total() {
 #[test]
 fn evidence_of_a_later_history_overrides_a_witness_and_a_confirmation() {
     let below_floor = LocalView { has_reached_floor: false, ..VIEW };
+    let uncertified = LocalView { has_certified_history: false, ..VIEW };
+    let unattested = LocalView { is_plan_attested: false, ..VIEW };
     let before_boundary =
         LocalView { own_response: Some(build_response(0, BeforeBoundary)), ..VIEW };
     for freshness in [Confirmed, Witnessed] {
@@ -233,6 +237,8 @@ fn evidence_of_a_later_history_overrides_a_witness_and_a_confirmation() {
             &[
                 Responses(0, 1..10, Present),
                 ExpectWait(100_000, below_floor, WaitReason::BelowFloor),
+                ExpectWait(100_000, uncertified, WaitReason::UncertifiedEntry),
+                ExpectWait(100_000, unattested, WaitReason::UnattestedPlan),
                 Responses(100_000, 1..7, BeforeBoundary),
                 ExpectWait(100_000, before_boundary, WaitReason::LostBoundaryVotes),
                 ExpectResume(100_000, VIEW),

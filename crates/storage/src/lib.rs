@@ -9,6 +9,7 @@
 //! this order: [`History::sync`], blobs, the snapshot, then [`Journal::prune_below`].
 
 mod account_index;
+mod applied_plan;
 mod blobs;
 mod conflict;
 mod disk;
@@ -30,6 +31,7 @@ use std::sync::Arc;
 use handoff_types::{Hash, PublicKey, SafetyRecord, VersionRange};
 
 pub use account_index::{AccountIndex, AccountPage, DEFAULT_RUN_LENGTH};
+pub use applied_plan::AppliedPlan;
 pub use blobs::Blobs;
 pub use conflict::Conflict;
 pub use disk::{

@@ -1,5 +1,6 @@
 //! The runbook's procedures for a chain that no restart can revive.
 
+mod evidence;
 mod exports;
 mod forks;
 

@@ -119,6 +119,7 @@ impl Replica {
             | Message::FloorQuery(_)
             | Message::VoteRequest { .. }
             | Message::LockQuery { .. }
+            | Message::PlanQuery { .. }
             | Message::Generation { .. }
                 if !self.limits.can_respond(source) => {}
             Message::FetchBlocks { hash, above } => self.serve_blocks(sender, hash, above, host),
@@ -145,6 +146,12 @@ impl Replica {
             }
             Message::Lock { domain, nonce, round } => {
                 self.receive_lock(sender, (domain, nonce), round)
+            }
+            Message::PlanQuery { plan_hash, epoch } => {
+                self.respond_to_plan_query(sender, (plan_hash, epoch), host)
+            }
+            Message::PlanAttestation { plan_hash, epoch } => {
+                self.receive_plan_attestation(sender, (plan_hash, epoch), host)
             }
             Message::Generation { number, trusted_hash } => {
                 self.receive_generation_number(sender, number, trusted_hash, host)

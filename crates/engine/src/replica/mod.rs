@@ -26,6 +26,7 @@ mod measurement;
 mod network_time;
 mod payloads;
 mod peer_limits;
+mod plan_attestations;
 mod progress;
 mod proposing;
 mod resumption;
@@ -44,7 +45,8 @@ use handoff_dissemination::{Assembler, Localities};
 use handoff_signer::{Keyring, SafetyRules};
 use handoff_storage::JournalRecord;
 use handoff_types::{
-    Block, Certificate, ChainTime, EpochState, GenesisSpec, Lineage, Randomness, SafetyRecord,
+    Block, Certificate, ChainTime, EpochState, GenesisSpec, Lineage, LogEntry, Randomness,
+    SafetyRecord,
 };
 
 use crate::penalties::Penalties;
@@ -248,13 +250,13 @@ impl Replica {
         self.update_network_time(now, host);
         self.update_sync_status(host);
         self.probe_disk(now);
-        self.offer_record();
         self.resumption.detect_stall(&self.epochs.current, now);
         self.generations.inform_peers(host);
         if !self.status.is_current() || tick == Tick::WithMeasurement {
             self.generations.request_proof(host);
         }
         self.probe_peers(host);
+        self.request_plan_attestations(host);
         self.renew_subscriptions(host);
         self.limits.start_tick();
         self.early_messages.remove_expired(now);
@@ -281,6 +283,11 @@ impl Replica {
         };
         let (validators, own_index) = (live.state.get_validators(), live.consensus.get_own_index());
         self.network_time.update_time(validators, own_index, chain_time, host);
+    }
+
+    /// `entry` is the last one that the history held at the start.
+    pub fn set_last_entry(&mut self, entry: Option<LogEntry>) {
+        self.resumption.unexecuted_entry = entry;
     }
 
     fn set_safety_keys(&mut self, keyring: &Keyring) {
@@ -376,7 +383,9 @@ impl Actor for Replica {
             crate::freshness::refuse_observer_membership(&self.keyring, self.get_state())?;
         }
         self.start_execution(host);
+        self.resumption.remove_settled_entry(&self.chain, &self.generations.lineage);
         self.resumption.resume_if_stalled(&mut self.epochs, &mut self.safety, &self.keyring, host);
+        self.offer_record();
         let proposal_deadline = self.drive_consensus(host);
         self.publish_lag(now);
         self.request_freeze_prediction(host);

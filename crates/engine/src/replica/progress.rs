@@ -184,7 +184,8 @@ impl Replica {
         let (current, now) = (&self.epochs.current, host.get_time().monotonic);
         let is_stalled = self.resumption.measure_stall(current, now).is_some();
         let can_resume = is_stalled
-            && super::resumption::has_reached_floor(&self.epochs, &self.resumption.floor);
+            && super::resumption::has_reached_floor(&self.epochs, &self.resumption.floor)
+            && self.resumption.has_certified_history(&self.epochs);
         let mut certificates = Box::new(current.consensus.get_core().get_certificates().clone());
         let journaled_commit = self.progress.journaled_commit.clone().filter(|commit| {
             commit.kind == VoteKind::Commit && commit.get_target().epoch == certificates.get_epoch()

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use handoff_chain::ChainReader;
 use handoff_consensus::Consensus;
 use handoff_resume::{
     Freshness, Input, LocalView, Output, RecordState, RecordVersion, Response, ResumeMachine,
@@ -12,12 +13,13 @@ use handoff_resume::{
 };
 use handoff_signer::{Keyring, SafetyRules};
 use handoff_types::{
-    Barrier, Block, ChainHead, EpochState, GenesisSpec, Height, Lineage, Peer, PublicKey,
+    Barrier, Block, ChainHead, EpochState, GenesisSpec, Height, Lineage, LogEntry, Peer, PublicKey,
     Randomness, ResumeFloor, Round, Time, ValidatorIndex,
 };
 
 use super::epochs::{LiveEpoch, LiveEpochs};
-use crate::{Host, Options, RecoveryState, WitnessUpdate};
+use super::plan_attestations::PlanAttestations;
+use crate::{Host, Options, RecoveryState, WitnessUpdate, is_block_of_entry};
 
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -33,6 +35,9 @@ pub(super) struct Resumption {
     /// A response with this value was sent during this run.
     pub challenge: Barrier,
     pub floor: ResumeFloor,
+    /// The last entry that an earlier run has stored, until this run has executed its position.
+    pub unexecuted_entry: Option<LogEntry>,
+    pub attestations: PlanAttestations,
     nonce: Option<Nonce>,
     /// The height of the highest block in the journal. A snapshot does not raise it.
     journaled_height: Height,
@@ -97,6 +102,8 @@ impl Resumption {
             machine: ResumeMachine::new(Freshness::Unknown),
             challenge: Barrier(randomness.sample_bytes()),
             floor: ResumeFloor::default(),
+            unexecuted_entry: None,
+            attestations: PlanAttestations::default(),
             nonce: None,
             journaled_height: Height(0),
             logged_reason: None,
@@ -203,6 +210,26 @@ impl Resumption {
                 self.record_witness();
             }
         }
+    }
+
+    /// Forgets the unexecuted entry once `chain` has its position, or if a generation of `lineage`
+    /// may have discarded it.
+    pub fn remove_settled_entry(&mut self, chain: &ChainReader, lineage: &Lineage) {
+        self.unexecuted_entry.take_if(|LogEntry { position, .. }| {
+            let shared_size = lineage.find_shared_log_size(chain.get_view().lineage.get_number());
+            position.0 < chain.get_log_size() || shared_size.is_some_and(|size| position.0 >= size)
+        });
+    }
+
+    /// Whether the highest certificates lead to every entry that an earlier run has stored.
+    pub fn has_certified_history(&self, epochs: &LiveEpochs) -> bool {
+        let Some(entry) = &self.unexecuted_entry else { return true };
+        epochs.iter().any(|live| {
+            let core = live.consensus.get_core();
+            let highest = core.get_block(&core.get_certificates().highest.get_target().block_hash);
+            std::iter::successors(highest, |block| core.get_block(&block.header.get_parent_hash()))
+                .any(|block| is_block_of_entry(&block, entry))
+        })
     }
 
     pub fn record_journaled_height(&mut self, height: Height) {
@@ -329,6 +356,8 @@ impl Resumption {
             previous_validators: (&**previous_set).into(),
             connected_peers: &if is_stalled { host.list_peers() } else { Vec::new() },
             has_reached_floor,
+            has_certified_history: is_stalled && self.has_certified_history(epochs),
+            is_plan_attested: self.attestations.are_complete(),
         };
         match self.machine.apply_input(Input::Poll(view), now) {
             Some(Output::Resume) => {
@@ -350,6 +379,17 @@ impl Resumption {
         let ResumeFloor { epoch, height, .. } = self.floor;
         match reason {
             _ if self.logged_reason == Some(reason) => return,
+            WaitReason::UncertifiedEntry => tracing::warn!(
+                position = self.unexecuted_entry.as_ref().map(|entry| entry.position.0),
+                "this node does not resume before its certified blocks lead to the last entry of its \
+                 history; if no validator has those blocks, the journals have lost writes, and \
+                 only `handoff recover` restarts the chain"
+            ),
+            WaitReason::UnattestedPlan => tracing::warn!(
+                "this node does not resume from its recovery plan before validators with intact \
+                 reports and 1/3 of the stake have applied that plan and run; if one of them \
+                 cannot, all operators write new reports"
+            ),
             WaitReason::BelowFloor | WaitReason::LostBoundaryVotes => tracing::warn!(
                 %epoch, %height,
                 "a quorum is stalled below a signed checkpoint or handoff, so its data directories \

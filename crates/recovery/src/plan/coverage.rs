@@ -5,7 +5,9 @@
 //! disk.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use handoff_storage::AppliedPlan;
 use handoff_store::list_uncovered_ranges;
 use handoff_types::{Amount, Epoch, Threshold, Validator, ValidatorIndex, ValidatorSet};
 
@@ -86,7 +88,21 @@ impl Plan {
             summary.stake.push(StakeSummary { epoch, total, reported, intact });
             summary.missing_validators.extend(missing);
         }
-        self.summary.is_lossless = self.summary.possible_loss.is_empty();
+        self.keeps_all_commits = self.summary.possible_loss.is_empty();
+        self.summary.is_lossless = self.keeps_all_commits;
+    }
+
+    /// Returns what the node of `report` stores about this plan, unless the plan admits a lost commit.
+    pub(crate) fn build_applied_plan(&self, report: &Report) -> Option<AppliedPlan> {
+        let needs_attestations = |(epoch, validators): &&(Epoch, Arc<ValidatorSet>)| {
+            let mut indices =
+                report.identity_keys.iter().filter_map(|key| validators.find_identity(key));
+            indices.any(|index| !self.is_intact(report, *epoch, validators, index))
+        };
+        self.keeps_all_commits.then(|| AppliedPlan {
+            plan_hash: self.summary.plan_hash,
+            unattested_sets: self.sets.iter().filter(needs_attestations).cloned().collect(),
+        })
     }
 
     /// Lists the live epochs that may have committed, or may still commit, a block that the plan
@@ -143,7 +159,7 @@ impl Plan {
             .is_some_and(|time_ms| Some(time_ms.saturating_add(CLOCK_MARGIN_MS)) < last_vote_at_ms)
     }
 
-    /// Clears `is_lossless` unless some report has verified each committed entry.
+    /// Lists each committed entry that no report has verified as a possible loss.
     pub(super) fn assess_log(&mut self) {
         let positions = 0..self.summary.log_size;
         let verified = self
@@ -172,6 +188,16 @@ impl Plan {
                 );
             }
             self.summary.possible_loss.push(text);
+        }
+        let unverified = &self.summary.unverified_positions;
+        if let Some(first) = unverified.first() {
+            let count: u64 = unverified.iter().map(|range| range.end - range.start).sum();
+            self.summary.possible_loss.push(format!(
+                "No report has read {count} log entries from position {} on, so their copies may be \
+                 damaged. The plan does not change them. To exclude that loss, write the report of \
+                 a node that holds them with --verify-all.",
+                first.start
+            ));
         }
     }
 

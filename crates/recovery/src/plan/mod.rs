@@ -16,9 +16,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use handoff_crypto::hash_parts;
+use handoff_engine::is_block_of_entry;
 use handoff_types::{
-    Block, Certificate, Epoch, Genesis, Lineage, ReconfigurationCommand, Round, SafetyRecord,
-    ValidatorSet, VotingRecord,
+    Block, Certificate, Epoch, Genesis, Lineage, LogEntry, ReconfigurationCommand, Round,
+    SafetyRecord, ValidatorSet, VotingRecord,
 };
 
 use crate::{RecoveryError, Report};
@@ -48,6 +49,8 @@ pub struct Plan {
     incoming_set: Option<(Epoch, Arc<ValidatorSet>)>,
     /// The first epoch whose DKG has begun neither in the newest state nor in `blocks`.
     first_new_key_epoch: Epoch,
+    /// Whether the intact reports show that no commit is lost, provided that they are current.
+    keeps_all_commits: bool,
 }
 
 impl Plan {
@@ -162,6 +165,16 @@ impl Plan {
                 summary.possible_loss.push(text);
             }
             summary.possible_loss.extend(report.describe_conflict(file));
+            let kept_size =
+                lineage.find_shared_log_size(report.find_started_lineage().get_number());
+            if let Some(entry @ LogEntry { position, .. }) = &report.unexecuted_entry
+                && (summary.log_size..kept_size.unwrap_or(u64::MAX)).contains(&position.0)
+                && !blocks.iter().any(|block| is_block_of_entry(block, entry))
+            {
+                summary.possible_loss.push(format!(
+                    "{file} has a log entry at position {position}, whose block no report has certified."
+                ));
+            }
             let counter_epoch = state.vote_counter.0;
             if counter_epoch.0 > epoch.0 + u64::from(is_switching) {
                 let text =
@@ -200,6 +213,7 @@ impl Plan {
             sets,
             incoming_set,
             first_new_key_epoch,
+            keeps_all_commits: false,
         })
     }
 }

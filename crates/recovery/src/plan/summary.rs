@@ -15,7 +15,7 @@ pub struct PlanSummary {
     /// Whether the reports prove that every acknowledged transaction is kept, and its entry intact.
     pub is_lossless: bool,
     pub possible_loss: Vec<String>,
-    /// The entries that some report stores and none has verified. The plan keeps them as they are.
+    /// The entries that some report stores and none has verified. They are a `possible_loss` too.
     pub unverified_positions: Vec<Range<u64>>,
     /// Earlier keys may have signed receipts of a lost history, so the nodes hand off until this epoch.
     pub first_trusted_epoch: Option<Epoch>,

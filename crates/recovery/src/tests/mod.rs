@@ -76,6 +76,7 @@ impl Fixture {
                 last_commit: None,
                 blocks: Vec::new(),
             },
+            unexecuted_entry: None,
             seals: Vec::new(),
         };
         let mut reports: Vec<_> = (0..4).map(build_report).collect();
@@ -279,7 +280,7 @@ fn a_plan_is_lossless_only_if_the_reports_hold_every_entry() -> Result<(), Recov
 }
 
 #[test]
-fn an_entry_that_no_report_has_verified_is_no_loss_but_prevents_the_proof_of_none()
+fn an_entry_that_no_report_has_verified_is_a_possible_loss_that_retires_no_key()
 -> Result<(), RecoveryError> {
     let mut fixture = Fixture::new();
     fixture.reports.iter_mut().for_each(|report| report.state.log_size = 100);
@@ -287,15 +288,47 @@ fn an_entry_that_no_report_has_verified_is_no_loss_but_prevents_the_proof_of_non
     fixture.reports[0].unverified_log_ranges = vec![0..10, 20..60];
     let summary = fixture.compute_plan()?.summary;
     assert_eq!(summary.unverified_positions, [0..10, 20..30, 40..60]);
-    assert!(matches!(&summary.possible_loss[..], [loss] if loss.contains("positions 10 to 19.")));
+    assert!(
+        matches!(&summary.possible_loss[..], [loss, _] if loss.contains("positions 10 to 19."))
+    );
 
     fixture.reports[1].log_ranges.push(10..20);
     let summary = fixture.compute_plan()?.summary;
-    assert!(!summary.is_lossless && summary.possible_loss.is_empty());
+    let expected = "No report has read 40 log entries from position 0 on";
+    assert!(!summary.is_lossless);
+    assert!(matches!(&summary.possible_loss[..], [loss] if loss.contains(expected)));
     assert_eq!(summary.first_trusted_epoch, None);
 
     fixture.reports[2].log_ranges.push(0..60);
     assert!(fixture.compute_plan()?.summary.is_lossless);
+    Ok(())
+}
+
+#[test]
+fn an_unexecuted_entry_is_a_possible_loss_unless_a_kept_block_has_it() -> Result<(), RecoveryError>
+{
+    let mut fixture = Fixture::new();
+    fixture.reports[0].state.blocks = fixture.blocks.to_vec();
+    let hash = fixture.reports[1].compute_hash();
+    fixture.reports[1].unexecuted_entry = fixture.chain.history[1].1.entries.last().cloned();
+    assert_ne!(fixture.reports[1].compute_hash(), hash);
+    for (block_index, expected) in [(0, false), (1, true)] {
+        fixture.lock_block(0, block_index);
+        let summary = fixture.compute_plan()?.summary;
+        assert_eq!((summary.is_lossless, summary.generation.is_none()), (expected, expected));
+    }
+    Ok(())
+}
+
+#[test]
+fn only_a_validator_without_an_intact_report_needs_attestations() -> Result<(), RecoveryError> {
+    let mut fixture = Fixture::new();
+    for (intact_count, expected) in [(2, [Some(true), Some(false)]), (1, [None, None])] {
+        fixture.reports[intact_count..].iter_mut().for_each(|report| report.is_intact = false);
+        let plan = fixture.compute_plan()?;
+        let applied = [0, 3].map(|index| plan.build_applied_plan(&fixture.reports[index]));
+        assert_eq!(applied.map(|plan| Some(plan?.is_attested())), expected);
+    }
     Ok(())
 }
 
