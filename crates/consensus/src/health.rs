@@ -3,7 +3,7 @@
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use handoff_types::ValidatorIndex;
+use handoff_types::{TokenBucket, ValidatorIndex};
 
 /// A validator is silent once this many pings, of which the first is `SILENCE_TIMEOUT` old, have had
 /// no response that it can sign.
@@ -23,6 +23,8 @@ pub(crate) struct PeerRecord {
     pub declined_at: Option<Duration>,
     /// When the validator's budget of presence requests to this node is full again.
     pub presence_refilled_at: Duration,
+    /// The budget of this node's responses to the validator's pings.
+    pub pong_budget: TokenBucket,
     /// The time of the first ping since it last responded that it can sign, and the number of those pings.
     pub outstanding_pings: Option<(Duration, u8)>,
     /// This node replaced it as an aggregator.

@@ -20,7 +20,7 @@ use tokio_rustls::TlsStream;
 use tokio_util::sync::CancellationToken;
 
 use crate::framing::{Outbox, STREAMS, Stream};
-use crate::handshake::{Binding, Proofs, Session};
+use crate::handshake::{Binding, Proofs, Rank, Session};
 use crate::heartbeats::{Liveness, RoundTrips};
 use crate::inbound::Quota;
 use crate::presence::{Activity, Presence};
@@ -70,7 +70,7 @@ pub(crate) struct Connection {
     pub(crate) instance_id: u128,
     pub(crate) program: Program,
     pub(crate) lease_number: AtomicU64,
-    pub(crate) rank: (u128, u64),
+    pub(crate) rank: Rank,
     pub(crate) closed: CancellationToken,
     pub(crate) quota: ArcSwap<Quota>,
     pub(crate) liveness: Mutex<Liveness>,

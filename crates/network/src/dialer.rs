@@ -1,6 +1,7 @@
 //! Outbound connections: one task for each listed peer and each seed.
 //!
-//! A task dials only while no connection in either direction reaches its peer. It waits for
+//! A task dials only while no connection in either direction reaches its peer. For a listed peer,
+//! that connection must be [direct](crate::handshake::Rank). The task waits for
 //! each look-up, which cannot be cancelled, so a slow name holds one thread and delays no other.
 //! A seed is also dialed again once its name has moved to another address.
 
@@ -106,10 +107,10 @@ impl Refusal<'_> {
         let Some(identity) = self.identity else { return };
         let mut refusals = self.mesh.refusals.lock();
         match cause {
-            Some(cause) => {
+            Some(cause) if self.mesh.find_connection(&identity).is_none() => {
                 refusals.insert(identity, cause.chars().take(MAX_REFUSAL_CHARACTERS).collect())
             }
-            None => refusals.remove(&identity),
+            _ => refusals.remove(&identity),
         };
     }
 }
@@ -157,7 +158,9 @@ pub(crate) async fn maintain_connection(mesh: Arc<Mesh>, target: Target) {
     // A seed that has restarted may be at another address, so only the dialed process counts.
     let find_connection = |identity: Option<PublicKey>, seed: Option<DialedSeed>| {
         let connection = mesh.find_connection(&identity?)?;
-        seed.is_none_or(|seed| seed.instance_id == connection.instance_id).then_some(connection)
+        let is_sufficient = seed.is_none_or(|seed| seed.instance_id == connection.instance_id)
+            && (expected_identity.is_none() || connection.rank.is_direct);
+        is_sufficient.then_some(connection)
     };
     // The connection to a seed's previous host stays open until a dial reaches the next one.
     let mut previous_host: Option<PublicKey> = None;

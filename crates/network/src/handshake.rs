@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::Signature;
 use handoff_signer::Keyring;
 use handoff_types::limits::MAX_KEYRING_KEYS;
-use handoff_types::{ChainId, Domain, Hash, Peer, PublicKey, decode, encode};
+use handoff_types::{ChainId, Domain, Feature, Hash, Peer, PublicKey, decode, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
@@ -85,6 +85,16 @@ impl Binding {
     }
 }
 
+/// Of two connections between the same processes, both ends keep the one of higher rank.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rank {
+    /// Whether the dialer has reached its peer at that peer's own address. Whoever controls another
+    /// address, such as a seed's, can forward it to any node and then throttle the connection.
+    pub(crate) is_direct: bool,
+    instance_id: u128,
+    dial_number: u64,
+}
+
 /// An authenticated connection that is not yet in use.
 pub(crate) struct Session {
     pub(crate) stream: TlsStream<TcpStream>,
@@ -93,8 +103,7 @@ pub(crate) struct Session {
     pub(crate) instance_id: u128,
     pub(crate) program: Program,
     pub(crate) lease_number: u64,
-    /// Of two connections between the same processes, both ends keep the one of higher rank.
-    pub(crate) rank: (u128, u64),
+    pub(crate) rank: Rank,
     pub(crate) round_trip: Duration,
     /// The keyring that this end proved.
     pub(crate) keyring: Arc<Keyring>,
@@ -188,6 +197,15 @@ impl Hello {
         }
     }
 
+    /// `self` is the dialer's. An earlier program ranks every connection as direct, and both ends
+    /// must keep the same one.
+    fn compute_rank(&self, mesh: &Mesh, peer_program: Program) -> Rank {
+        let version = mesh.program.versions.newest.min(peer_program.versions.newest);
+        let is_direct =
+            self.expected_identity.is_some() || !version.has_feature(Feature::DirectConnections);
+        Rank { is_direct, instance_id: self.instance_id, dial_number: self.dial_number }
+    }
+
     fn verify(&self, mesh: &Mesh, binding: &Binding) -> io::Result<Peer> {
         let (expected, actual) = (binding.chain_id, self.chain_id);
         if actual != expected {
@@ -234,7 +252,7 @@ pub(crate) async fn dial(
     if hello.is_padding_requested || reply.is_padding_requested {
         exchange_padding(&mut stream).await?;
     }
-    let (rank, lease_number) = ((hello.instance_id, hello.dial_number), reply.lease_number);
+    let (rank, lease_number) = (hello.compute_rank(mesh, program), reply.lease_number);
     let session = Session {
         stream,
         binding,
@@ -284,12 +302,12 @@ pub(crate) async fn accept(mesh: &Mesh, socket: TcpStream) -> io::Result<Option<
         Err(error) => Err(error.to_string()),
     };
     write_message(mesh, &mut stream, encode(&reply)).await?;
-    let (peer, program, Hello { instance_id, dial_number, lease_number, is_padding_requested, .. }) =
-        admission?;
+    let (peer, program, hello) = admission?;
+    let Hello { instance_id, lease_number, is_padding_requested, .. } = hello;
     if is_padding_requested || reply.is_ok_and(|reply| reply.is_padding_requested) {
         exchange_padding(&mut stream).await?;
     }
-    let rank = (instance_id, dial_number);
+    let rank = hello.compute_rank(mesh, program);
     let session = Session {
         stream,
         binding,

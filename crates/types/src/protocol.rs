@@ -120,6 +120,8 @@ define_features! {
         LockQueries,
         /// The pending set is full at `MAX_VALIDATORS` members, including the departing ones.
         BoundedPendingSet,
+        /// Two programs keep a connection to a listed address in preference to one through another address.
+        DirectConnections,
     }
 }
 

@@ -16,6 +16,11 @@ use crate::ordering::MAX_SYNC_DELAY;
 use crate::votes::Contribution;
 use crate::{Certificates, ConsensusError, ConsensusMessage, Effect, PartialAggregate, Vote};
 
+/// Each pong is a system call on the replica's thread. A validator sends one ping in each of its
+/// ping intervals, and a burst covers those that have waited through a stall of this node.
+const MAX_PONG_COST: Duration = Duration::from_millis(5);
+const MAX_PONG_BURST: Duration = Duration::from_secs(1);
+
 impl Consensus {
     /// `sender` is `None` for a peer outside the set, of which only certificates count.
     pub fn handle_message(
@@ -79,8 +84,11 @@ impl Consensus {
                 self.handle_presence_proof(sender, proof, now)?;
             }
             (ConsensusMessage::Ping { id, .. }, Some(sender)) => {
-                let pong = self.create_pong(id, safety, now);
-                self.outbox.send_message([sender], pong);
+                let cost = MAX_PONG_COST.min(self.context.tuning.ping_interval / 2);
+                if self.health[sender].pong_budget.try_charge_cost(cost, MAX_PONG_BURST, now) {
+                    let pong = self.create_pong(id, safety, now);
+                    self.outbox.send_message([sender], pong);
+                }
             }
             (
                 ConsensusMessage::Pong {

@@ -226,3 +226,20 @@ fn a_voter_can_neither_forge_nor_replay_a_proof() {
         .unwrap();
     assert_ne!(propose_until_handover(&mut committee).header.next_leader, 1);
 }
+
+#[test]
+fn a_flood_of_pings_uses_only_its_senders_budget_of_pongs() {
+    let mut committee = start_node();
+    let count_pongs = |committee: &mut Committee, sender, ping_count| {
+        for id in 0..ping_count {
+            let ping = ConsensusMessage::Ping { epoch: EPOCH, id };
+            committee.deliver_message(sender, ping).expect("the message is valid");
+        }
+        let is_pong = |message: &&_| matches!(message, ConsensusMessage::Pong { .. });
+        committee.run_node().iter().filter(is_pong).count()
+    };
+    assert_eq!(count_pongs(&mut committee, 1, 5000), 200);
+    assert_eq!(count_pongs(&mut committee, 2, 1), 1);
+    committee.run_for(BLOCK_INTERVAL);
+    assert_eq!(count_pongs(&mut committee, 1, 5000), 5);
+}
