@@ -1,8 +1,9 @@
 //! The journal of `handoff pay`. Each line is a CRC-32 in hex, a space and a JSON value.
 //!
 //! The first line has the [`Plan`]. It is written atomically, and is durable before any transaction is
-//! signed. Each later line has a [`Record`] and the cursor that it continues, and only saves reading the
-//! log again. So the records from a torn, damaged or missing line on are discarded.
+//! signed. Each later line has a [`Record`] and the cursor that it continues, and saves reading the
+//! log again. So the records from a torn, damaged or missing line on are discarded, except for their
+//! latest expiry.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
@@ -42,6 +43,17 @@ pub struct Record {
     pub cursor: Cursor,
     /// Each has the index of its row.
     pub entries: Vec<(usize, RowEntry)>,
+    /// The expiry with which this run is about to sign.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signed_expiry_ms: Option<u64>,
+}
+
+impl Record {
+    /// A journal of release 0.6.0 has the expiries only in the ids of its entries.
+    fn find_latest_expiry_ms(&self) -> u64 {
+        let expiries_ms = self.entries.iter().map(|(_, entry)| entry.commit.id.get_expiry_ms());
+        expiries_ms.chain(self.signed_expiry_ms).max().unwrap_or(0)
+    }
 }
 
 fn encode_line(value: &impl Serialize) -> Vec<u8> {
@@ -63,6 +75,8 @@ pub struct Journal {
     cursor: Cursor,
     /// For each row, its entry below `cursor`.
     entries: Vec<Option<RowEntry>>,
+    /// The latest expiry that any run has signed with. A recovery does not lower it.
+    signed_expiry_ms: u64,
 }
 
 impl Journal {
@@ -100,8 +114,14 @@ impl Journal {
             return Err(FileError::new(path, cause));
         };
         let entries = vec![None; plan.payments.len()];
-        let mut journal =
-            Self { path: path.into(), file, plan: Arc::new(plan), cursor: start, entries };
+        let mut journal = Self {
+            path: path.into(),
+            file,
+            plan: Arc::new(plan),
+            cursor: start,
+            entries,
+            signed_expiry_ms: 0,
+        };
         let mut valid_length = first_line.len();
         for line in lines {
             let is_applicable = |(previous_cursor, record): &(Cursor, Record)| {
@@ -112,7 +132,11 @@ impl Journal {
             journal.apply_record(&record);
             valid_length += line.len();
         }
+        let discarded_lines = bytes[valid_length..].split_inclusive(|byte| *byte == b'\n');
+        let discarded_expiry_ms = (discarded_lines.filter_map(decode_line::<(Cursor, Record)>))
+            .fold(0, |expiry_ms, (_, record)| record.find_latest_expiry_ms().max(expiry_ms));
         journal.file.set_len(valid_length as u64).map_err(describe_error)?;
+        journal.record_expiry(discarded_expiry_ms)?;
         // The process that created the file may have been killed before its name was durable.
         File::open(get_directory(path)).and_then(|file| file.sync_all()).map_err(describe_error)?;
         Ok(journal)
@@ -130,7 +154,22 @@ impl Journal {
         self.entries.iter().flatten().count()
     }
 
-    fn apply_record(&mut self, Record { cursor, entries }: &Record) {
+    pub fn get_signed_expiry_ms(&self) -> u64 {
+        self.signed_expiry_ms
+    }
+
+    /// Makes `expiry_ms` durable, which must precede the first signature with it.
+    pub fn record_expiry(&mut self, expiry_ms: u64) -> Result<(), FileError> {
+        if expiry_ms <= self.signed_expiry_ms {
+            return Ok(());
+        }
+        let (cursor, signed_expiry_ms) = (self.cursor, Some(expiry_ms));
+        self.append_record(&Record { cursor, entries: Vec::new(), signed_expiry_ms })?;
+        self.sync_records()
+    }
+
+    fn apply_record(&mut self, record @ Record { cursor, entries, .. }: &Record) {
+        self.signed_expiry_ms = self.signed_expiry_ms.max(record.find_latest_expiry_ms());
         if cursor.position < self.cursor.position {
             for entry in &mut self.entries {
                 entry.take_if(|entry| entry.commit.position >= cursor.position);
@@ -143,7 +182,7 @@ impl Journal {
     }
 
     pub fn append_record(&mut self, record: &Record) -> Result<(), FileError> {
-        if record.cursor == self.cursor {
+        if record.cursor == self.cursor && record.signed_expiry_ms.is_none() {
             return Ok(());
         }
         let result = self.file.write_all(&encode_line(&(self.cursor, record)));
@@ -173,7 +212,30 @@ mod tests {
         );
         let entries = row_index.map(|row_index| (row_index, RowEntry { commit, fee: None }));
         let cursor = Cursor { position: Position(position), generation };
-        Record { cursor, entries: entries.into_iter().collect() }
+        Record { cursor, entries: entries.into_iter().collect(), signed_expiry_ms: None }
+    }
+
+    #[test]
+    fn the_signed_expiry_outlasts_a_recovery_and_a_damaged_line() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let path = &directory.path().join("journal");
+        Journal::create_file(path, build_plan(), Cursor::default())?;
+        let mut journal = Journal::open_file(path)?;
+        let mut record = build_record(5, 0, Some(0));
+        record.entries[0].1.commit.id.0[5] = 200;
+        journal.append_record(&record)?;
+        journal.append_record(&build_record(1, 7, None))?;
+        assert_eq!((journal.count_entries(), journal.get_signed_expiry_ms()), (0, 200));
+        journal.record_expiry(9500)?;
+        drop(journal);
+        let text = std::fs::read_to_string(path)?;
+        let mut lines = Vec::from_iter(text.split_inclusive('\n'));
+        lines[1] = "damaged\n";
+        std::fs::write(path, lines.concat())?;
+        for _ in 0..2 {
+            assert_eq!(Journal::open_file(path)?.get_signed_expiry_ms(), 9500);
+        }
+        Ok(())
     }
 
     /// A later record would move the cursor past the entries of the missing one.

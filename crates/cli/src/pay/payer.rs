@@ -159,6 +159,15 @@ impl Payer {
         }
         let (time_ms, log_size) = (state.account.timestamp_ms, state.account.log_size);
         let expires_at_ms = plan.compute_expiry_ms(time_ms);
+        if let Some(delay_ms @ 1..) = self.journal.get_signed_expiry_ms().checked_sub(expires_at_ms)
+        {
+            let delay_s = (delay_ms.saturating_sub(plan.period_ms.get()) + expires_at_ms - time_ms)
+                .div_ceil(1000);
+            anyhow::bail!(
+                "chain time has gone back since this journal's last run, whose transactions can still \
+                 commit. To pay no row twice, the open rows must wait for {delay_s} s of chain time"
+            );
+        }
         let remaining_time = Duration::from_millis(expires_at_ms - time_ms);
         let iter_rows = || (0..entries.len()).filter(|index| !self.refusals.contains_key(index));
         let open_rows = Vec::from_iter(iter_rows().filter(|index| entries[*index].is_none()));
@@ -179,6 +188,7 @@ impl Payer {
             sleep(remaining_time).await;
             return Ok(None);
         }
+        self.journal.record_expiry(expires_at_ms)?;
         self.last_expiry_ms = Some(expires_at_ms);
         let Self { journal, refusals, reader, submitter, progress, .. } = self;
         let submit_rows = async {

@@ -4,7 +4,10 @@
 //! has one nonce, so it has one transaction id in each period, whichever process signs it. A process
 //! signs a row only after it has seen chain time in that period, and then read the sender's entries up
 //! to that time without finding the row. The row's earlier transactions can then never commit. So a
-//! row commits at most once, and nothing but the plan has to be durable.
+//! row commits at most once.
+//!
+//! A recovery with a loss can take chain time back, which makes the transactions of later periods valid
+//! again. So the journal records each period before its first signature, and no run signs in an earlier one.
 
 use std::num::NonZeroU64;
 

@@ -92,7 +92,11 @@ impl ChainReader {
             let row_index = plan.find_row(&entry.transaction.body)?;
             Some((row_index, RowEntry { commit: entry.commit.clone(), fee: entry.fee }))
         });
-        let record = Record { cursor: page.get_next_cursor(), entries: entries.collect() };
+        let record = Record {
+            cursor: page.get_next_cursor(),
+            entries: entries.collect(),
+            signed_expiry_ms: None,
+        };
         journal.append_record(&record)?;
         Ok(!page.entries.is_empty())
     }
@@ -104,7 +108,7 @@ impl ChainReader {
         // The pages below name this generation, so a node of a discarded history refuses them.
         let Cursor { position, generation } = self.fetch_generation(cursor.generation).await?;
         let cursor = Cursor { position: position.min(cursor.position), generation };
-        journal.append_record(&Record { cursor, entries: Vec::new() })?;
+        journal.append_record(&Record { cursor, entries: Vec::new(), signed_expiry_ms: None })?;
         let lost_count = entry_count - journal.count_entries();
         if lost_count > 0 {
             print_progress(format_args!(

@@ -11,7 +11,7 @@ use handoff_client::{get_unix_time_ms, sign_action};
 use handoff_crypto::SigningKey;
 use handoff_devnet::Signal;
 use handoff_node::files::{OwnerKeyFile, PassphraseSource};
-use handoff_types::{AccountId, Action, Amount, Parameters, Randomness};
+use handoff_types::{AccountId, Action, Amount, Nonce, Parameters, Randomness};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -338,6 +338,30 @@ async fn a_row_whose_funds_are_spent_meanwhile_is_rejected_and_never_paid_again(
     for journal_name in ["journal", "copy"] {
         assert_eq!(fixture.run_pay_command(journal_name, 5).await?, results);
     }
+    assert_eq!(fixture.fetch_balance().await?, fixture.get_cost());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_row_is_signed_while_a_transaction_of_a_later_period_can_commit() -> Result<()> {
+    let fixture = Fixture::start(5).await?;
+    fixture.fund_sender(2 * fixture.get_cost()).await?;
+    fixture.run_pay_command("journal", 0).await?;
+
+    // The rows of this journal were signed a day ahead, on a history that a recovery has discarded.
+    let text = std::fs::read_to_string(fixture.get_root().join("journal"))?;
+    let first_line = text.lines().next().and_then(|line| line.split_once(' '));
+    let mut header: Value = serde_json::from_str(first_line.context("the journal is empty")?.1)?;
+    header["plan"]["first_nonce"] = json!(Nonce(0));
+    let (start, signed_expiry_ms) = (&header["start"], get_unix_time_ms() + 86_400_000);
+    let record =
+        json!([start, { "cursor": start, "entries": [], "signed_expiry_ms": signed_expiry_ms }]);
+    let lines = [&header, &record].map(Value::to_string);
+    let lines = lines.map(|line| format!("{:08x} {line}\n", crc32fast::hash(line.as_bytes())));
+    std::fs::write(fixture.get_root().join("lost"), lines.concat())?;
+
+    let results = fixture.run_pay_command("lost", 6).await?;
+    assert_eq!(Vec::from_iter(results.iter().map(|result| &result["status"])), ["unknown"; 5]);
     assert_eq!(fixture.fetch_balance().await?, fixture.get_cost());
     Ok(())
 }

@@ -84,6 +84,8 @@ fn split_fields(line: &str, separator: char) -> Result<Vec<String>, String> {
 /// The separator, and the index of each column.
 struct Header {
     separator: char,
+    /// It includes the columns without a name, which spreadsheets add.
+    field_count: usize,
     recipient_index: usize,
     amount_index: usize,
     reference_index: Option<usize>,
@@ -94,7 +96,8 @@ impl Header {
         let separator =
             line.chars().find(|character| SEPARATORS.contains(character)).unwrap_or(',');
         let mut indexes = [None; 3];
-        for (index, name) in split_fields(line, separator)?.iter().enumerate() {
+        let names = split_fields(line, separator)?;
+        for (index, name) in names.iter().enumerate() {
             let column_index = match name.trim().to_ascii_lowercase().as_str() {
                 "" => continue,
                 "recipient" => 0,
@@ -114,7 +117,13 @@ impl Header {
         let [Some(recipient_index), Some(amount_index), reference_index] = indexes else {
             return Err(format!("a column is missing, {EXPECTED_HEADER}"));
         };
-        Ok(Self { separator, recipient_index, amount_index, reference_index })
+        Ok(Self {
+            separator,
+            field_count: names.len(),
+            recipient_index,
+            amount_index,
+            reference_index,
+        })
     }
 
     fn parse_row(&self, line: &str) -> Result<Payment, String> {
@@ -131,12 +140,22 @@ impl Header {
                 "the field {surplus} has no column; quote a field that contains {separator:?}"
             ));
         }
+        // In `1,000,` the surplus field is empty, and the amount's remainder is the reference.
+        if fields.len() > self.field_count {
+            let (actual, expected, separator) = (fields.len(), self.field_count, self.separator);
+            return Err(format!(
+                "the row has {actual} fields, but the header has {expected}; quote a field that \
+                 contains {separator:?}"
+            ));
+        }
         let recipient = parse_recipient(&recipient)
             .map_err(|cause| format!("recipient {}: {cause}", quote_field(&recipient)))?;
-        let Some(amount) = amount.trim().parse().ok().filter(|amount| *amount != Amount(0)) else {
+        let digits = Some(amount.trim()).filter(|text| !text.starts_with('+'));
+        let value = digits.and_then(|digits| digits.parse().ok());
+        let Some(amount) = value.filter(|amount| *amount != Amount(0)) else {
             return Err(format!(
-                "amount {}: expected a positive integer below 2^128, with no thousands separator, \
-                 fraction or exponent",
+                "amount {}: expected a positive integer below 2^128, with no sign, thousands \
+                 separator, fraction or exponent",
                 quote_field(&amount)
             ));
         };
@@ -161,10 +180,13 @@ fn parse_payments(bytes: &[u8]) -> Result<PaymentFile, String> {
     for (line, line_number) in split_lines(bytes).zip(1..) {
         let mut parse_line = || -> Result<(), String> {
             let line = str::from_utf8(line)
-                .map_err(|_| "the encoding is not UTF-8; save the file as CSV in UTF-8")?
-                .trim_start_matches('\u{feff}');
+                .map_err(|_| "the encoding is not UTF-8; save the file as CSV in UTF-8")?;
+            // In a row, that character may begin a reference.
+            let line = if header.is_none() { line.trim_start_matches('\u{feff}') } else { line };
             let is_padding = |character: char| {
-                character.is_whitespace() || character == '"' || SEPARATORS.contains(&character)
+                character.is_whitespace()
+                    || ['"', '\u{feff}'].contains(&character)
+                    || SEPARATORS.contains(&character)
             };
             // Some spreadsheets name their separator in a line before the header.
             let is_separator_hint = header.is_none() && line.starts_with("sep=");
@@ -242,6 +264,12 @@ mod tests {
     }
 
     #[test]
+    fn a_reference_in_the_first_column_keeps_a_byte_order_mark() {
+        let file = parse_text("\u{feff}reference,recipient,amount\n\u{feff}a,@,5\n").unwrap();
+        assert_eq!(file.payments[0].reference, "\u{feff}a");
+    }
+
+    #[test]
     fn an_invalid_file_is_refused_with_its_line_and_cause() {
         let (zeros, long_text, max_amount) = ("0".repeat(64), "é".repeat(33), u128::MAX);
         let header = "recipient,amount,reference\n@,1,\n";
@@ -254,6 +282,8 @@ mod tests {
             ("recipient,reference\n".into(), "line 1: a column is missing"),
             ("recipient,amount\n@,1,000\n".into(), "line 2: the field \"000\" has no column"),
             (format!("{header}@,\"1,000\""), "line 3: amount \"1,000\""),
+            (format!("{header}@,1,000,"), "line 3: the row has 4 fields, but the header has 3"),
+            (format!("{header}@,+5"), "line 3: amount \"+5\""),
             (format!("{header}@,1E+15"), "line 3: amount"),
             (format!("{header}@,1.5"), "line 3: amount"),
             (format!("{header}@,-1"), "line 3: amount"),
