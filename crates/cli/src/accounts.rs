@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use anyhow::Result;
-use handoff_client::api::{Cursor, Entry, parse_account};
+use handoff_client::api::{Cursor, Entry, MAX_PAGE_SIZE, parse_account};
 use handoff_client::{LightClient, NodeClient};
 use handoff_types::{AccountId, Action, Position};
 use serde_json::{Value, json};
@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use crate::checkpoint_wait::wait_for_state_proof;
 use crate::light_client::Providers;
 use crate::nodes::Nodes;
-use crate::output::Output;
+use crate::output::{Output, print_progress};
 use crate::proofs::TrustSource;
 
 /// Where a stream of entries continues, and how long to wait for it.
@@ -69,7 +69,7 @@ pub struct ListEntries {
     account: AccountId,
     #[command(flatten)]
     start: PageStart,
-    /// The most entries in the page. A node returns at most 1,000
+    /// The most entries to list, up to 1,000. With fewer, the account has no later entry
     #[arg(long, value_name = "COUNT", default_value = "100")]
     limit: NonZeroUsize,
     #[command(flatten)]
@@ -79,10 +79,32 @@ pub struct ListEntries {
 impl ListEntries {
     pub async fn run_command(self, output: &Output) -> Result<()> {
         let (cursor, wait) = (self.start.get_cursor(), self.start.get_wait());
-        let fetch_page = async |node: &NodeClient| {
-            node.get_account_entries(&self.account, cursor, self.limit.get(), wait).await
+        let fetch_page = async |cursor: Cursor, limit, wait| {
+            let fetch = async |node: &NodeClient| {
+                node.get_account_entries(&self.account, cursor, limit, wait).await
+            };
+            self.nodes.query(fetch).await
         };
-        let page = self.nodes.query(fetch_page).await?;
+        let limit = self.limit.get().min(MAX_PAGE_SIZE);
+        let mut page = fetch_page(cursor, limit, wait).await?;
+        // A node may end a page early, as at the end of a store's entries. Only an empty one is the last.
+        while (1..limit).contains(&page.entries.len()) {
+            let remaining_count = limit - page.entries.len();
+            match fetch_page(page.get_next_cursor(), remaining_count, Duration::ZERO).await {
+                Ok(next) if next.entries.is_empty() => break,
+                Ok(next) => {
+                    (page.next_position, page.generation) = (next.next_position, next.generation);
+                    page.entries.extend(next.entries);
+                }
+                Err(error) => {
+                    let position = page.next_position;
+                    print_progress(format_args!(
+                        "warning: the account may have more entries from position {position}: {error:#}"
+                    ));
+                    break;
+                }
+            }
+        }
         let summary = json!({
             "entries": summarize_entries(&page.entries),
             "next_position": page.next_position,

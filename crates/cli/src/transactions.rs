@@ -7,11 +7,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use handoff_client::api::Status;
-use handoff_client::{DEFAULT_EXPIRY, get_unix_time_ms};
+use handoff_client::{DEFAULT_EXPIRY, NodeClient, get_unix_time_ms};
 use handoff_node::files::{self, FileError, WriteMode, parse_recipient};
 use handoff_types::{
-    AccountId, Action, Amount, ChainId, Nonce, Randomness, SigningDomain, Transaction,
-    TransactionBody,
+    AccountId, Action, Amount, ChainId, Nonce, ProvenKeys, Randomness, SigningDomain, Transaction,
+    TransactionBody, Validator,
 };
 use serde_json::json;
 
@@ -58,6 +58,35 @@ pub struct Sender {
     reachability: ReachabilityCheck,
     #[command(flatten)]
     nodes: Nodes,
+}
+
+/// Fails if `proven` has the keys that the validator of `owner` has now and will keep. The chain would
+/// accept that rotation, and its owner would take the keys for retired.
+async fn refuse_unchanged_keys(
+    owner: &AccountId,
+    proven: &ProvenKeys,
+    nodes: &Nodes,
+) -> Result<()> {
+    let fetch_sets = async |node: &NodeClient| {
+        tokio::try_join!(node.get_current_epoch(), node.get_next_validators())
+    };
+    let (current, next) = nodes.query(fetch_sets).await?;
+    let has_keys = |member: &Validator| member.keys == proven.keys;
+    let is_unchanged = current.validators.iter().any(has_keys)
+        && next.frozen.is_none_or(|set| set.validators.iter().any(has_keys))
+        && next
+            .pending
+            .validators
+            .iter()
+            .any(|member| member.account == *owner && has_keys(member));
+    if is_unchanged {
+        return Err(Exit::InvalidInput.create_error(format!(
+            "nothing was submitted: validator {owner} already has identity key {}; run `handoff keys \
+             add`, and then `handoff keys prove` with a new --output",
+            proven.keys.identity_key
+        )));
+    }
+    Ok(())
 }
 
 impl Sender {
@@ -137,6 +166,9 @@ impl Sender {
             )));
         }
         let domain = select_domain(status.as_ref(), self.nodes.require_genesis_hash()?);
+        if let Action::RotateKeys { keys } = body.action.get_inner_action() {
+            refuse_unchanged_keys(body.get_principal(), keys, &self.nodes).await?;
+        }
         let transaction = body.sign(domain, &key.expect("an external key requires --output"));
         self.reachability.check_transaction(&transaction.body, &[], chain_id, &self.nodes).await?;
         let client = self.nodes.create_failover_client(status.as_ref())?;

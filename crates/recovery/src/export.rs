@@ -20,6 +20,15 @@ use serde::Serialize;
 
 use crate::{NamedReport, Plan, RecoveryError, StoppedNode};
 
+#[derive(Serialize)]
+struct ExportedParameters {
+    #[serde(flatten)]
+    parameters: Parameters,
+    /// `parameters` omits a 0, and a ceremony replaces an omitted value with its default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    max_inactive_epochs: Option<u32>,
+}
+
 const UNPROVEN_EXPORT_WARNING: &str = "Another disk may hold later transactions. To exclude that, \
     pass the reports of `handoff recover report --intact --seal GENESIS_HASH` from \
     a third or more of the stake.";
@@ -205,7 +214,13 @@ pub fn export_state<A: Application>(
         })?;
     }
     output.create_file("parameters.toml", |path| {
-        write_toml(path, &get_last_parameters(&chain), WriteMode::CreateNew)
+        let parameters = get_last_parameters(&chain);
+        let max_inactive_epochs = (parameters.max_inactive_epochs == 0).then_some(0);
+        write_toml(
+            path,
+            &ExportedParameters { parameters, max_inactive_epochs },
+            WriteMode::CreateNew,
+        )
     })?;
     // This file is last, so that a killed command leaves no summary of files that do not exist.
     output.create_file("validators.json", |path| write_json(path, &file, WriteMode::CreateNew))?;

@@ -188,6 +188,24 @@ async fn a_node_warns_of_a_rotation_to_keys_that_it_lacks_until_the_owner_undoes
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_rotation_to_the_present_keys_is_refused_unless_it_undoes_another() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (directory, owner) = (cluster.directory.path(), cluster.nodes[0].node.account);
+    appoint_operator(&cluster, &[0]).await?;
+    let mut prove =
+        build_command(&cluster.nodes[0].directory, &format!("keys prove --account {owner}"));
+    prove.args(["--chain-name", CHAIN_NAME, "--output"]).arg(directory.join("own.json"));
+    assert!(prove.output().await?.status.success());
+    let rotation = "validator rotate-keys --skip-reachability-check --keys";
+    let arguments = format_operator_command(&cluster, &format!("{rotation} own.json"));
+    assert_failure(directory, &arguments, 3, "already has identity key").await?;
+
+    prove_foreign_keys(directory, owner).await?;
+    run_as_operator(&cluster, 0, &format!("{rotation} other.json")).await?;
+    run_as_operator(&cluster, 0, &format!("{rotation} own.json")).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_dry_run_names_the_protocol_version_that_the_chain_lacks() -> Result<()> {
     let spec = NetworkSpec {
         protocol_version: ProtocolVersion::V5,

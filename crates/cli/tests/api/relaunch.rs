@@ -51,6 +51,8 @@ async fn a_new_chain_starts_from_an_export_with_the_same_supply() -> Result<()> 
     let path = directory.path();
     let export = format!("export --output-directory {}/export", path.display());
     run_command(&cluster.nodes[0].directory, &export, 0).await?;
+    let parameters = std::fs::read_to_string(path.join("export/parameters.toml"))?;
+    assert!(parameters.lines().any(|line| line == "max_inactive_epochs = 0"), "{parameters}");
     let sets: ExportedSets = read_json(&path.join("export/validators.json"))?;
     let mut balances: BTreeMap<_, _> =
         read_balances(&path.join("export/balances.csv"))?.iter_rows().collect();

@@ -161,6 +161,14 @@ async fn a_directory_on_the_own_disk_serves_pruned_entries_but_is_no_further_cop
     local.start_process().await?;
     wait_for_status(node, |status| status.is_ready).await?;
     assert_deposit_is_served(&cluster, &deposit).await?;
+    // The node ends a page where the store's entries end, and the command continues.
+    let (sender, from) = (KEYS.derive_load_key(0).get_public_key(), SUBTREE_LENGTH - 2);
+    let arguments = format!("entries {sender} --from {from} --limit 4 --node {}", node.get_url());
+    wait_until(async || {
+        let page = run_command(cluster.directory.path(), &arguments, 0).await;
+        page.is_ok_and(|page| page["next_position"] == from + 4)
+    })
+    .await?;
 
     let directory = store.join(format!("{}/log/000000", cluster.get_genesis_hash()));
     let object = directory.read_dir()?.next().context("the store has no subtree")??.path();
