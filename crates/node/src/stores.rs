@@ -43,6 +43,7 @@ pub(crate) fn create_stored_log(
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let settings = LogSettings {
         merges_indexes: config.account_index,
+        verifies_publications: config.retained_log_entries.is_none(),
         restore_thread_count: defaults.restore_thread_count.min(2 * core_count),
         ..defaults
     };
@@ -72,9 +73,9 @@ pub(crate) fn register_metrics(registry: &mut Registry, node: &Node) {
         registry.register(name, help, family);
     };
     register_gauge("store_has_error", "1 if requests to a store fail", |status| Some(status.error.is_some().into()));
-    register_gauge("store_is_copy", "1 unless a store shares its disk or bucket with the node or an earlier store", |status| Some(status.uncounted_reason.is_none().into()));
-    register_gauge("store_unpublished_entries", "Entries of whole subtrees that this node has yet to publish", |status| status.unpublished_entry_count);
-    register_gauge("store_damaged_entries", "Entries in missing or altered objects that this node cannot repair", |status| Some(status.count_damaged_entries()));
+    register_gauge("store_is_copy", "1 unless a store shares its disk or server with the node or an earlier store", |status| Some(status.uncounted_reason.is_none().into()));
+    register_gauge("store_unpublished_entries", "Entries of this node and its other stores that it does not know to be in a store", |status| status.unpublished_entry_count);
+    register_gauge("store_damaged_entries", "Entries in missing, altered or unreadable objects that this node cannot repair", |status| Some(status.count_damaged_entries()));
     let [repairs, read_bytes, written_bytes] = [(); 3].map(|()| Family::<_, Counter>::default());
     let traffic = node.stored_log.iter().flat_map(|log| log.get_stores().iter_traffic());
     for (status, traffic) in statuses.iter().zip(traffic) {

@@ -23,10 +23,6 @@ fn get_catalog_path(level: u32) -> String {
     format!("history/store-catalog-{level}")
 }
 
-fn get_progress_path(store_key: Hash) -> String {
-    format!("history/store-progress-{store_key}")
-}
-
 fn ignore_damage<T>(result: Result<Option<T>, StorageError>) -> Result<Option<T>, StorageError> {
     result.or_else(|error| if error.is_damage() { Ok(None) } else { Err(error) })
 }
@@ -72,11 +68,18 @@ impl StoreCatalog {
         self.volume.find_file(&get_catalog_path(level))?.map_or(Ok(()), |file| file.sync())
     }
 
+    /// Returns the path of a record in the data directory.
+    pub fn get_progress_path(store_key: Hash) -> String {
+        format!("history/store-progress-{store_key}")
+    }
+
     pub fn read_progress<T: BorshDeserialize>(
         &self,
         store_key: Hash,
     ) -> Result<Option<T>, StorageError> {
-        ignore_damage(self.volume.read_value(&get_progress_path(store_key), Format::StoreProgress))
+        ignore_damage(
+            self.volume.read_value(&Self::get_progress_path(store_key), Format::StoreProgress),
+        )
     }
 
     /// Replaces the record atomically and durably.
@@ -85,6 +88,6 @@ impl StoreCatalog {
         store_key: Hash,
         value: &impl BorshSerialize,
     ) -> Result<(), StorageError> {
-        self.volume.write_value(&get_progress_path(store_key), Format::StoreProgress, value)
+        self.volume.write_value(&Self::get_progress_path(store_key), Format::StoreProgress, value)
     }
 }

@@ -1,24 +1,23 @@
 //! Blocking requests to one store, each with a timeout and a limit on its response.
 
+mod copy_checks;
 mod response_limits;
 mod s3;
 
-use std::fs::File;
-use std::io;
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures_util::{StreamExt, TryStreamExt};
-use handoff_types::{Hash, Randomness};
+use handoff_types::Hash;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::Handle;
 
+use crate::domain::FailureDomain;
 use crate::error::Result;
 use crate::{StoreConfig, StoreError, StoreLocation, names};
 
@@ -34,19 +33,12 @@ const MAX_CAUSE_LENGTH: usize = 400;
 /// Returns the value of an environment variable.
 pub type ReadVariable<'a> = &'a dyn Fn(&str) -> Option<String>;
 
-/// What a store loses all of its objects with.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum FailureDomain {
-    Memory,
-    Device(u64),
-    Bucket { endpoint: Option<String>, name: String },
-}
-
 enum Backend {
     Directory(PathBuf),
     /// `secrets` are removed from every error, since a server may repeat the request in its response.
     S3 {
         domain: FailureDomain,
+        bucket: String,
         secrets: Vec<String>,
     },
 }
@@ -61,16 +53,6 @@ pub struct Bucket {
     runtime: Handle,
     pub read_bytes: AtomicU64,
     pub written_bytes: AtomicU64,
-}
-
-/// Returns the file system of `directory`, or of its nearest ancestor that exists.
-pub fn find_directory_domain(directory: &std::path::Path) -> io::Result<FailureDomain> {
-    const TMPFS_MAGIC: u32 = 0x0102_1994;
-    let existing = directory.ancestors().find(|path| path.exists()).unwrap_or(directory);
-    if cfg!(target_os = "linux") && rustix::fs::statfs(existing)?.f_type as u32 == TMPFS_MAGIC {
-        return Ok(FailureDomain::Memory);
-    }
-    Ok(FailureDomain::Device(existing.metadata()?.dev()))
 }
 
 impl Bucket {
@@ -233,8 +215,7 @@ impl Bucket {
         }
     }
 
-    /// A write would create the directory of an unmounted store on the mount point's file system. Pruning
-    /// would count that copy, and the next mount would hide it. A listing would be empty instead of failing.
+    /// A listing of a missing directory would be empty instead of failing.
     fn check_directory(&self) -> Result<()> {
         match &self.backend {
             Backend::Directory(path) if !path.is_dir() => Err(StoreError::Unavailable {
@@ -246,9 +227,21 @@ impl Bucket {
         }
     }
 
+    /// A write to an unmounted store would go to the file system below it, and the next mount would hide it.
+    fn check_writable(&self, name: &str) -> Result<()> {
+        self.check_directory()?;
+        match self.get_directory() {
+            Some(path) if name != names::IDENTITY && !path.join(names::IDENTITY).exists() => {
+                let cause = "its `identity` is missing".into();
+                Err(StoreError::Unavailable { store: self.name.clone(), cause })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Creates or replaces an object atomically and durably.
     pub fn write_object(&self, name: &str, bytes: Bytes) -> Result<()> {
-        self.check_directory()?;
+        self.check_writable(name)?;
         let (path, length) = (self.get_path(name), bytes.len() as u64);
         self.run_request(name, TRANSFER_TIMEOUT, self.store.put(&path, bytes.into()))?;
         self.written_bytes.fetch_add(length, Ordering::Relaxed);
@@ -262,7 +255,7 @@ impl Bucket {
         name: &str,
         write_content: impl FnOnce(&mut dyn FnMut(Bytes) -> Result<()>) -> Result<()>,
     ) -> Result<()> {
-        self.check_directory()?;
+        self.check_writable(name)?;
         let mut upload = self.run_request(
             name,
             REQUEST_TIMEOUT,
@@ -293,7 +286,7 @@ impl Bucket {
 
     /// Writes a small object unless one of that name exists. Returns whether it did.
     pub fn create_object(&self, name: &str, bytes: Bytes) -> Result<bool> {
-        self.check_directory()?;
+        self.check_writable(name)?;
         self.run_request(name, REQUEST_TIMEOUT, async {
             match self
                 .store
@@ -312,7 +305,7 @@ impl Bucket {
     }
 
     pub fn has_object(&self, name: &str, length: usize) -> Result<bool> {
-        match self.read_metadata(name) {
+        match self.read_or_diagnose(name, || self.read_metadata(name)) {
             Err(error) if !error.is_damage() => Err(error),
             result => Ok(result.is_ok_and(|metadata| metadata.size == length as u64)),
         }
@@ -320,7 +313,7 @@ impl Bucket {
 
     /// Compares an object with `bytes`, and replaces it if it differs. Returns whether it did.
     pub fn repair_object(&self, name: &str, bytes: Bytes) -> Result<bool> {
-        let error = match self.read_object(name, bytes.len()) {
+        let error = match self.read_or_diagnose(name, || self.read_object(name, bytes.len())) {
             Ok((stored, _)) if stored == bytes => return Ok(false),
             Ok(_) => self.report_alteration(name),
             Err(error) => error,
@@ -345,43 +338,5 @@ impl Bucket {
             .map_ok(|metadata| metadata.location.filename().unwrap_or_default().to_owned())
             .try_filter(|name| std::future::ready(name.len() <= MAX_NAME_BYTES));
         self.run_request(directory, REQUEST_TIMEOUT, names.try_collect())
-    }
-
-    /// Syncs the file of an object in a directory, and its ancestors. Its writer may have been killed
-    /// before the sync, or may be a program that copied it.
-    pub fn sync_object(&self, name: &str) -> Result<()> {
-        let Backend::Directory(directory) = &self.backend else { return Ok(()) };
-        let file = directory.join(self.get_relative_path(name));
-        let mut paths = file.ancestors().take_while(|path| path.starts_with(directory));
-        match paths.try_for_each(|path| File::open(path)?.sync_all()) {
-            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => Ok(()),
-            result => result.map_err(|error| self.report_failure(&error)),
-        }
-    }
-
-    pub fn find_failure_domain(&self) -> Result<FailureDomain> {
-        match &self.backend {
-            Backend::S3 { domain, .. } => Ok(domain.clone()),
-            Backend::Directory(path) => {
-                find_directory_domain(path).map_err(|error| self.report_failure(&error))
-            }
-        }
-    }
-
-    /// Returns the hash of [`names::IDENTITY`], which the first publisher creates.
-    pub fn read_identity(&self) -> Result<Hash> {
-        let read_hash = || {
-            let (bytes, _) = self.read_object(names::IDENTITY, 1024)?;
-            Ok(handoff_crypto::hash_parts(&[&bytes]))
-        };
-        match read_hash() {
-            Err(StoreError::Missing { .. }) if !self.config.read_only => {
-                let text = format!("{}\n", Hash(Randomness::from_os().sample_bytes()));
-                // A server may report another node's concurrent creation as a failure.
-                let creation = self.create_object(names::IDENTITY, text.into());
-                read_hash().map_err(|error| creation.err().unwrap_or(error))
-            }
-            result => result,
-        }
     }
 }

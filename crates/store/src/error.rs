@@ -10,6 +10,8 @@ pub enum StoreError {
     Missing { store: String, name: String },
     #[error("the object {name} in the store {store} is altered or truncated")]
     Altered { store: String, name: String },
+    #[error("the store {store} responds, but fails to read the object {name}: {cause}")]
+    Unreadable { store: String, name: String, cause: String },
     /// No store can serve the query: the subtree is incomplete, or this node lacks its root.
     #[error("this node has no trusted root for the subtree with position {position}")]
     Untrusted { position: u64 },
@@ -31,7 +33,7 @@ pub enum StoreError {
 impl StoreError {
     /// Whether the store responded, and the object must be written again.
     pub fn is_damage(&self) -> bool {
-        matches!(self, Self::Missing { .. } | Self::Altered { .. })
+        matches!(self, Self::Missing { .. } | Self::Altered { .. } | Self::Unreadable { .. })
     }
 }
 

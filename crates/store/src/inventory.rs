@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use crate::bucket::Bucket;
 use crate::catalog::{NodeId, find_covering_subtrees};
 use crate::error::Result;
+use crate::ranges::{join_ranges, subtract_ranges};
 use crate::threads::map_concurrently;
 use crate::{StoreError, StoredLog, list_uncovered_ranges, names};
 
@@ -27,7 +28,8 @@ pub struct Inventory {
     /// These have been downloaded, and hash to the node's roots.
     pub verified_ranges: Vec<Range<u64>>,
     /// A store lists these under the names of the node's roots, and no download has failed. If the time
-    /// ended first, they include the unlisted directories between two listed subtrees.
+    /// ended first, they include the unlisted directories between two listed subtrees. They include
+    /// nothing of a store that has failed to read an object, as one in an archival storage class does.
     pub listed_ranges: Vec<Range<u64>>,
     /// The list has one element for each store that has failed.
     pub errors: Vec<StoreError>,
@@ -44,15 +46,9 @@ fn divide_subtrees(subtrees: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
     starts.take_while(|start| *start < subtrees.end).map(move |start| start..get_end(start))
 }
 
-/// Returns the parts of `subtrees` that are in none of `found`.
-fn subtract_subtrees(subtrees: &[Range<u64>], found: &[Range<u64>]) -> Vec<Range<u64>> {
-    subtrees.iter().flat_map(|range| list_uncovered_ranges(range.clone(), found)).collect()
-}
-
 /// Returns the maximal ranges of the positions in `subtrees`.
 fn convert_to_positions(subtrees: &[Range<u64>]) -> Vec<Range<u64>> {
-    let complement = list_uncovered_ranges(0..u64::MAX, subtrees);
-    let joined = list_uncovered_ranges(0..u64::MAX, &complement).into_iter();
+    let joined = join_ranges(subtrees).into_iter();
     joined.map(|range| range.start * SUBTREE_LENGTH..range.end * SUBTREE_LENGTH).collect()
 }
 
@@ -116,7 +112,7 @@ impl StoredLog {
     }
 
     /// Looks for the whole subtrees that overlap the increasing ranges of `positions`, and end at or before
-    /// `log_size`. It lists them, and then verifies the newest, while `has_time` returns true. It writes nothing.
+    /// `log_size`. It lists them, and then verifies the oldest and the newest, while `has_time` returns true. It writes nothing.
     pub fn take_inventory(
         &self,
         (positions, log_size): (&[Range<u64>], u64),
@@ -136,24 +132,38 @@ impl StoredLog {
                     continue;
                 }
             };
-            listed.extend(iter_enclosed_directories(&directories, &listings).cloned());
-            let mut first_error = None;
-            for mut subtrees in listings.into_iter().flatten().rev() {
+            let mut unverified =
+                Vec::from_iter(iter_enclosed_directories(&directories, &listings).cloned());
+            let mut listings = Vec::from_iter(listings.into_iter().flatten());
+            // Lifecycle rules make the oldest objects unreadable first, so one of those comes first.
+            let oldest = listings.iter_mut().find(|listing| !listing.is_empty());
+            let oldest = Vec::from_iter(oldest.map(|listing| listing.remove(0)));
+            let (mut first_error, mut is_readable) = (None, true);
+            for mut subtrees in listings.into_iter().chain([oldest]).rev() {
                 subtrees.reverse();
                 let thread_count = if has_time() { CONCURRENT_DOWNLOAD_COUNT } else { 1 };
                 let results = map_concurrently(&subtrees, thread_count, |(index, root)| {
-                    has_time().then(|| bucket.scan_subtree(*index, *root, |_| {}).map(drop))
+                    has_time().then(|| bucket.scan_durable_subtree(*index, *root, |(), _| {}))
                 });
                 for ((index, _), result) in subtrees.into_iter().zip(results) {
                     match result {
-                        Some(Ok(())) => prepend_subtree(&mut verified, index),
-                        Some(Err(error)) => _ = first_error.get_or_insert(error),
-                        None => prepend_subtree(&mut listed, index),
+                        Some(Ok(_)) => prepend_subtree(&mut verified, index),
+                        Some(Err(error)) => {
+                            is_readable &= matches!(
+                                error,
+                                StoreError::Missing { .. } | StoreError::Altered { .. }
+                            );
+                            first_error.get_or_insert(error);
+                        }
+                        None => prepend_subtree(&mut unverified, index),
                     }
                 }
             }
+            if is_readable {
+                listed.append(&mut unverified);
+            }
             errors.extend(first_error);
-            remaining = subtract_subtrees(&subtract_subtrees(&remaining, &verified), &listed);
+            remaining = subtract_ranges(&subtract_ranges(&remaining, &verified), &listed);
         }
         let [verified_ranges, listed_ranges] =
             [&verified, &listed].map(|ranges| convert_to_positions(ranges));

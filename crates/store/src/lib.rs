@@ -15,6 +15,7 @@ mod account_search;
 mod bucket;
 mod catalog;
 mod config;
+mod domain;
 mod error;
 mod id_search;
 mod inventory;

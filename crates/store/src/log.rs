@@ -33,6 +33,9 @@ pub struct LogSettings {
     pub chain_id: ChainId,
     /// Whether to merge the account indexes, without which a query visits each subtree's.
     pub merges_indexes: bool,
+    /// Whether to download each subtree before it counts as published. A node that prunes does that
+    /// before it deletes the subtree instead.
+    pub verifies_publications: bool,
     /// A merged index has `2^fan_out_bits` children. Only tests change it.
     pub fan_out_bits: u32,
     pub restore_thread_count: usize,
@@ -40,7 +43,13 @@ pub struct LogSettings {
 
 impl LogSettings {
     pub fn new(chain_id: ChainId) -> Self {
-        Self { chain_id, merges_indexes: true, fan_out_bits: 6, restore_thread_count: 8 }
+        Self {
+            chain_id,
+            merges_indexes: true,
+            verifies_publications: true,
+            fan_out_bits: 6,
+            restore_thread_count: 8,
+        }
     }
 }
 
@@ -140,6 +149,8 @@ impl StoredLog {
                 store.state.lock().record_damage(node.index);
             } else if error.is_damage() && !store.bucket.config.read_only {
                 self.schedule_merge(node);
+            } else if node.level == 0 {
+                store.state.lock().record_suspicion(node.index);
             }
             first_error.get_or_insert(error);
         }

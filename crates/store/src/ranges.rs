@@ -18,3 +18,14 @@ pub fn list_uncovered_ranges<'a>(
     uncovered.retain(|range| !range.is_empty());
     uncovered
 }
+
+/// Returns the parts of `ranges` that are in none of `removed`.
+pub(crate) fn subtract_ranges(ranges: &[Range<u64>], removed: &[Range<u64>]) -> Vec<Range<u64>> {
+    let complement = list_uncovered_ranges(0..u64::MAX, ranges);
+    list_uncovered_ranges(0..u64::MAX, complement.iter().chain(removed))
+}
+
+/// Returns the union of `ranges` as maximal ranges, in order.
+pub(crate) fn join_ranges<'a>(ranges: impl IntoIterator<Item = &'a Range<u64>>) -> Vec<Range<u64>> {
+    list_uncovered_ranges(0..u64::MAX, &list_uncovered_ranges(0..u64::MAX, ranges))
+}

@@ -77,7 +77,7 @@ impl Bucket {
     }
 
     fn read_hashed_object(&self, name: &str, hash: Hash, max_bytes: usize) -> Result<Bytes> {
-        let (bytes, _) = self.read_object(name, max_bytes)?;
+        let (bytes, _) = self.read_or_diagnose(name, || self.read_object(name, max_bytes))?;
         (hash_parts(&[&bytes]) == hash).then_some(bytes).ok_or_else(|| self.report_alteration(name))
     }
 

@@ -16,8 +16,9 @@ use object_store::ObjectMeta;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::bucket::{Bucket, FailureDomain, ReadVariable, find_directory_domain};
+use crate::bucket::{Bucket, ReadVariable};
 use crate::catalog::{find_covering_subtrees, get_subtree_positions};
+use crate::domain::{FailureDomain, Mount};
 use crate::error::Result;
 use crate::{StoreConfig, StoreError};
 
@@ -61,12 +62,18 @@ pub(crate) struct Identity {
 #[derive(Default)]
 pub(crate) struct StoreState {
     pub identity: Option<Identity>,
+    /// The identities of other stores that this store's bucket lacks, the newest first.
+    pub absent_identities: Vec<Hash>,
     pub responded_at: Option<Instant>,
     pub errors: BTreeMap<Task, String>,
     /// The subtrees that this node holds and has yet to publish. It is `None` until they are known.
     pub unpublished: Option<Vec<Range<u64>>>,
     /// The number of subtrees that the log had when `unpublished` was set.
     pub examined_count: u64,
+    /// The subtrees that this node has written to the store, or has found there.
+    pub present_subtrees: Vec<Range<u64>>,
+    /// The positions that `unpublished_entry_count` counts. It is `None` until they are known.
+    pub absent_positions: Option<Vec<Range<u64>>>,
     pub verifications: BTreeMap<u64, Verification>,
     /// Whether the verifier is downloading demanded subtrees.
     pub is_verifying: bool,
@@ -78,7 +85,11 @@ impl StoreState {
     pub fn record_damage(&mut self, index: u64) -> &mut Damage {
         self.verifications.remove(&index);
         if self.damage.len() == MAX_DAMAGE_COUNT && !self.damage.contains_key(&index) {
-            self.damage.pop_first();
+            let least_certain =
+                self.damage.iter().min_by_key(|(_, damage)| damage.failed_repair_count);
+            if let Some(evicted_index) = least_certain.map(|(index, _)| *index) {
+                self.damage.remove(&evicted_index);
+            }
         }
         let now = Instant::now();
         let damage = self.damage.entry(index).or_insert(Damage {
@@ -88,6 +99,29 @@ impl StoreState {
         });
         damage.found_at = now;
         damage
+    }
+
+    /// Has the scrubber check a subtree whose read has failed, unless that would replace other damage.
+    pub fn record_suspicion(&mut self, index: u64) {
+        if self.damage.len() < MAX_DAMAGE_COUNT && !self.errors.contains_key(&Task::Verifier) {
+            self.record_damage(index);
+        }
+    }
+
+    /// Yields the subtrees whose repair has failed.
+    pub fn iter_damaged(&self) -> impl Iterator<Item = u64> {
+        let damaged = self.damage.iter().filter(|(_, damage)| damage.failed_repair_count > 0);
+        damaged.map(|(index, _)| *index)
+    }
+
+    /// Discards what is known about the objects, unless `identity` is the present one.
+    pub fn update_identity(&mut self, identity: Identity) {
+        if self.identity.as_ref() != Some(&identity) {
+            (self.identity, self.unpublished, self.absent_positions) = (Some(identity), None, None);
+            self.absent_identities.clear();
+            self.present_subtrees.clear();
+            self.verifications.clear();
+        }
     }
 
     /// Records that the subtree was intact in a read that began at `started_at`. Damage that was
@@ -192,9 +226,8 @@ impl Stores {
             store: configs[0].format_name(),
             cause: error.to_string(),
         };
-        let data_domain = std::path::absolute(data_directory)
-            .and_then(|path| find_directory_domain(&path))
-            .map_err(describe)?;
+        let data_mount = Mount::find(&std::path::absolute(data_directory).map_err(describe)?);
+        let data_domain = data_mount.map_or(FailureDomain::AnyDisk, |mount| mount.find_domain());
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(2).thread_name("store-io").on_thread_start(lower_thread_priority);
         let mut stores = Self {
@@ -225,14 +258,29 @@ impl Stores {
         })
     }
 
+    /// Returns why two stores with identities are one copy.
+    fn find_shared_reason(&self, states: &[&StoreState], indices: [usize; 2]) -> Option<&str> {
+        let [state, other_state] = indices.map(|index| states[index]);
+        let [bucket, other_bucket] = indices.map(|index| &self.stores[index].bucket);
+        let (identity, other) = (state.identity.as_ref()?, other_state.identity.as_ref()?);
+        if identity.hash == other.hash {
+            Some("it has the `identity` object of")
+        } else if identity.domain.overlaps_domain(&other.domain) {
+            Some("it has the server, the disk or the file system of")
+        } else {
+            let is_separate = !bucket.may_share_bucket(other_bucket)
+                || state.absent_identities.contains(&other.hash)
+                || other_state.absent_identities.contains(&identity.hash);
+            (!is_separate).then_some("no request has shown that its bucket differs from that of")
+        }
+    }
+
     /// Returns for each store the index of the first one that shares its objects or its failures.
-    fn group_copies(identities: &[Option<Identity>]) -> Vec<usize> {
-        let mut groups: Vec<_> = (0..identities.len()).collect();
-        for (index, identity) in identities.iter().enumerate() {
-            for (other_index, other) in identities[..index].iter().enumerate() {
-                if let (Some(identity), Some(other)) = (identity, other)
-                    && (identity.hash == other.hash || identity.domain == other.domain)
-                {
+    fn group_copies(&self, states: &[&StoreState]) -> Vec<usize> {
+        let mut groups: Vec<_> = (0..states.len()).collect();
+        for index in 0..states.len() {
+            for other_index in 0..index {
+                if self.find_shared_reason(states, [index, other_index]).is_some() {
                     let pair = [groups[index], groups[other_index]];
                     let members = groups.iter_mut().filter(|group| pair.contains(group));
                     members.for_each(|group| *group = pair[0].min(pair[1]));
@@ -260,32 +308,25 @@ impl ObjectStores for Stores {
     }
 
     fn list_reports(&self) -> Vec<StoreReport> {
-        let states: Vec<_> = self.stores.iter().map(|store| store.state.lock()).collect();
-        let identities: Vec<_> = states.iter().map(|state| state.identity.clone()).collect();
-        let groups = Self::group_copies(&identities);
+        let guards: Vec<_> = self.stores.iter().map(|store| store.state.lock()).collect();
+        let states: Vec<_> = guards.iter().map(|state| &**state).collect();
+        let groups = self.group_copies(&states);
         let is_recent = |time: Instant| time.elapsed() < CONFIRMATION_LIFETIME;
         let build_report = |(index, state): (usize, &StoreState)| {
-            let local_reason =
-                state.identity.as_ref().and_then(|identity| match &identity.domain {
-                    FailureDomain::Memory => Some("it is in memory".to_owned()),
-                    domain if *domain == self.data_domain => {
-                        Some("it is on the file system of data_directory".into())
-                    }
-                    _ => None,
-                });
-            let first_name = &self.stores[groups[index]].bucket.name;
-            let shared_reason = (groups[index] != index).then(|| {
-                format!(
-                    "it has the bucket, the file system or the `identity` object of {first_name}"
-                )
+            let local_reason = (state.identity.as_ref())
+                .and_then(|identity| identity.domain.find_uncounted_reason(&self.data_domain));
+            let mut others =
+                (0..states.len()).filter(|other| *other != index && groups[index] != index);
+            let shared_reason = others.find_map(|other_index| {
+                let reason = self.find_shared_reason(&states, [index, other_index])?;
+                Some(format!("{reason} {}", self.stores[other_index].bucket.name))
             });
             let verified = state
                 .verifications
                 .iter()
                 .filter(|(_, verification)| is_recent(verification.confirmed_at));
-            let damaged = state.damage.iter().filter(|(_, damage)| damage.failed_repair_count > 0);
-            let count_entries = |subtrees: &Vec<Range<u64>>| {
-                subtrees.iter().map(|range| (range.end - range.start) * SUBTREE_LENGTH).sum()
+            let count_entries = |positions: &Vec<Range<u64>>| {
+                positions.iter().map(|range| range.end - range.start).sum()
             };
             let is_publishing = state.errors.keys().all(|task| *task > Task::Publisher);
             StoreReport {
@@ -298,17 +339,21 @@ impl ObjectStores for Stores {
                 unpublished_start: (state.find_first_unpublished())
                     .filter(|_| is_publishing)
                     .map(|index| index * SUBTREE_LENGTH),
+                absent_ranges: state.absent_positions.clone().unwrap_or(vec![0..u64::MAX; 1]),
+                is_identifying: self.stores[index].bucket.get_directory().is_some()
+                    && state.identity.is_none()
+                    && state.errors.is_empty(),
                 status: StoreStatus {
                     name: self.stores[index].bucket.name.clone(),
-                    uncounted_reason: local_reason.or(shared_reason),
+                    uncounted_reason: local_reason.map(String::from).or(shared_reason),
                     error: state.errors.values().next().cloned(),
-                    unpublished_entry_count: state.unpublished.as_ref().map(count_entries),
-                    damaged_positions: join_subtrees(damaged.map(|(index, _)| *index)),
+                    unpublished_entry_count: state.absent_positions.as_ref().map(count_entries),
+                    damaged_positions: join_subtrees(state.iter_damaged()),
                     repair_count: state.repair_count,
                 },
             }
         };
-        states.iter().map(|state| &**state).enumerate().map(build_report).collect()
+        states.iter().copied().enumerate().map(build_report).collect()
     }
 
     fn is_restoring(&self) -> bool {

@@ -105,6 +105,25 @@ impl Bucket {
         };
         Ok((Subtree { index, root, header, content }, metadata))
     }
+
+    /// Folds the entries of a subtree that the store would still serve after a power loss. Only this
+    /// read makes a subtree count as a verified copy.
+    pub(crate) fn scan_durable_subtree<T: Default>(
+        &self,
+        index: u64,
+        root: Hash,
+        fold: impl Fn(&mut T, &[LogEntry]),
+    ) -> Result<(T, ObjectMeta)> {
+        let name = names::format_subtree(index, root);
+        self.read_or_diagnose(&name, || {
+            self.sync_object(&name)?;
+            let mut output = T::default();
+            let (_, metadata) =
+                self.scan_subtree(index, root, |entries| fold(&mut output, entries))?;
+            // Another node may have replaced the file since the first sync.
+            self.sync_object(&name).map(|()| (output, metadata))
+        })
+    }
 }
 
 impl StoredLog {

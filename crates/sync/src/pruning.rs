@@ -321,10 +321,14 @@ impl Pruner {
     }
 
     /// Returns the position from which the stores must confirm, if the archives must from `start`.
-    /// Beside listed archives, they need not hold what this node cannot publish.
+    /// Beside listed archives, they need not hold what this node cannot publish. With an empty list they
+    /// are the only copies, so only an incomplete subtree at `start` is exempt, and no gap after it.
     fn find_store_start(&self, start: u64) -> u64 {
-        match self.policy.archives {
+        match &self.policy.archives {
             Archives::SeedsOrValidators(_) => start,
+            Archives::Listed(addresses) if addresses.is_empty() => {
+                start.next_multiple_of(SUBTREE_LENGTH)
+            }
             Archives::Listed(_) => (self.find_first_in_file().min(self.history.get_size()))
                 .max(start)
                 .next_multiple_of(SUBTREE_LENGTH),

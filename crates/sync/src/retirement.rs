@@ -119,7 +119,7 @@ impl Retirement {
             format!(
                 "validators with {pruned_stake} of {total_stake} stake have pruned their logs or \
                  will, so this node may have the last copy: keep its disk as an archive, or set \
-                 retained_log_entries to give the old entries up"
+                 retained_log_entries to give the old entries up; a store on this disk is no copy"
             )
         });
     }

@@ -50,6 +50,11 @@ pub struct StoreReport {
     pub is_verifying: bool,
     /// The first position that this node has yet to publish, unless publishing fails.
     pub unpublished_start: Option<u64>,
+    /// The increasing ranges of positions that this node does not know to be in the store, among
+    /// those that it or its other stores hold.
+    pub absent_ranges: Vec<Range<u64>>,
+    /// Whether the store is a directory whose first request has not ended.
+    pub is_identifying: bool,
 }
 
 /// Diagnostics of one object store.
@@ -60,10 +65,11 @@ pub struct StoreStatus {
     pub uncounted_reason: Option<String>,
     /// Why requests to the store fail.
     pub error: Option<String>,
-    /// The entries of whole subtrees that this node holds and has yet to publish. It is unknown until
-    /// the store has responded, since what is published depends on the store's identity.
+    /// The entries of complete subtrees that this node or its other stores hold, and that it has neither
+    /// published nor found in the store. It is unknown until the store has responded, since what is
+    /// published depends on the store's identity.
     pub unpublished_entry_count: Option<u64>,
-    /// The positions of missing or altered objects that this node could not repair.
+    /// The positions of missing, altered or unreadable objects that this node could not repair.
     pub damaged_positions: Vec<Range<u64>>,
     /// The objects that this node has written again since its start.
     pub repair_count: u64,
@@ -82,13 +88,10 @@ impl StoreReport {
         range.map_or(position, |range| range.end)
     }
 
-    /// Returns the first position from `position` that the store is known to lack.
+    /// Returns the first position from `position` that the store may lack.
     pub(crate) fn find_present_end(&self, position: u64) -> u64 {
-        let mut damaged = self.status.damaged_positions.iter();
-        match damaged.find(|range| range.end > position) {
-            _ if !self.is_reachable => 0,
-            Some(range) => range.start,
-            None => u64::MAX,
-        }
+        let absent = self.status.damaged_positions.iter().chain(&self.absent_ranges);
+        let starts = absent.filter(|range| range.end > position).map(|range| range.start);
+        if self.is_reachable { starts.min().unwrap_or(u64::MAX) } else { 0 }
     }
 }

@@ -343,9 +343,14 @@ impl Synchronizer {
                 }
             }
             Ok(Message::ArchiveQuery(query)) => {
-                if let LogRole::Archive(durable) = &mut self.log_role {
-                    let stores = self.stores.iter().flat_map(|stores| stores.list_reports());
+                let stores =
+                    Vec::from_iter(self.stores.iter().flat_map(|stores| stores.list_reports()));
+                // A report without a store on this disk would let the peer count the disk twice.
+                if let LogRole::Archive(durable) = &mut self.log_role
+                    && !stores.iter().any(|store| store.is_identifying)
+                {
                     let local_stores = stores
+                        .iter()
                         .filter(|store| store.copy_index.is_none())
                         .filter_map(|store| store.identity);
                     let (report, read_entry_count) =
@@ -410,8 +415,7 @@ impl Synchronizer {
         if let LogRole::Pruning(pruner) = &mut self.log_role {
             let gaps = self.backfill.list_permanent_gaps();
             pruner.run_round(&gaps, self.retirement.get_highest_horizon(), context)?;
-            self.retirement.prunable_end_position =
-                Some(Position(pruner.get_prunable_end_position()));
+            self.retirement.prunable_end_position = pruner.find_removable_end();
         }
         let deadlines = catch_up_deadline.into_iter().chain(requests.get_deadline());
         Ok(deadlines.fold(backfill_deadline, Duration::min))

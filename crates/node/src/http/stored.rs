@@ -133,6 +133,9 @@ impl From<StoreError> for Error {
             StoreError::Altered { name, .. } => {
                 format!("the object {name} in its object store is altered or truncated")
             }
+            StoreError::Unreadable { name, .. } => {
+                format!("its object store cannot read the object {name}")
+            }
             StoreError::Untrusted { .. }
             | StoreError::Unindexed { .. }
             | StoreError::Timeout { .. } => error.to_string(),

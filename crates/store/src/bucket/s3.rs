@@ -1,7 +1,7 @@
 //! The client of an S3-compatible server.
 //!
-//! The client always has static credentials and follows no redirect. So it contacts only its endpoint, and
-//! never the instance metadata service that the library would fall back to.
+//! The client always has static credentials and follows no redirect. So it contacts only its endpoint, or
+//! the proxy in the environment, and never the instance metadata service that the library would fall back to.
 
 use std::time::Duration;
 
@@ -90,6 +90,10 @@ pub(super) fn build_client(
             retry_timeout: REQUEST_TIMEOUT,
             ..Default::default()
         });
+    // Amazon's buckets share no server. Every other endpoint may be one machine.
+    let server = (endpoint.as_ref())
+        .filter(|url| !url.host_str().is_some_and(|host| host.ends_with(".amazonaws.com")))
+        .map_or(format!("s3://{bucket}"), |url| url.origin().ascii_serialization());
     let endpoint = endpoint.map(String::from);
     if let Some(endpoint) = &endpoint {
         builder = builder.with_endpoint(endpoint);
@@ -109,5 +113,5 @@ pub(super) fn build_client(
     }
     let store = builder.build().map_err(|error| error.to_string())?;
     let secrets = token.into_iter().chain([secret_key, key_id]).collect();
-    Ok((Backend::S3 { domain: FailureDomain::Bucket { endpoint, name: bucket }, secrets }, store))
+    Ok((Backend::S3 { domain: FailureDomain::Server(server), bucket, secrets }, store))
 }

@@ -1,6 +1,9 @@
 //! The background tasks. Each has a thread of low priority, and no failure of theirs is fatal.
 
+mod cursor;
+mod identity;
 mod merger;
+mod progress;
 mod publisher;
 mod restorer;
 mod scrubber;

@@ -1,18 +1,21 @@
-//! Publishing each whole subtree that the node holds, with its indexes.
+//! Publishing each whole subtree that the node holds, with its indexes, and counting what the store lacks.
 //!
-//! The record of what is published only saves work. Pruning never relies on it.
+//! An entry counts as unpublished until this node has written its subtree or has found it in the store.
+//! That includes the entries that it cannot publish. The records are no verification: pruning reads
+//! each subtree again.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::hash_parts;
 use handoff_storage::SUBTREE_LENGTH;
 use handoff_types::{Hash, Randomness};
 
 use super::IDLE_INTERVAL;
-use crate::catalog::{IndexBuilder, NodeId};
+use super::progress::Progress;
+use crate::catalog::{IndexBuilder, NodeId, find_covering_subtrees, get_subtree_positions};
 use crate::error::Result;
+use crate::ranges::{join_ranges, subtract_ranges};
 use crate::stores::Store;
 use crate::threads::map_concurrently;
 use crate::{StoreError, StoredLog, names};
@@ -20,82 +23,45 @@ use crate::{StoreError, StoredLog, names};
 const CONCURRENT_SUBTREE_COUNT: usize = 4;
 /// All nodes complete a subtree at once, and those that come later find it published.
 const MAX_JITTER_MS: usize = 2000;
+/// One step looks for at most this many subtrees, unless it downloads them.
+const SEARCH_BATCH_LENGTH: usize = 64;
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-struct Progress {
-    /// Maximal ranges, in order.
-    subtrees: Vec<Range<u64>>,
-    /// The root of the last subtree, which a recovery changes if it changes any.
-    last_root: Hash,
-    /// The generation of the log. `last_root` shows a recovery only once the log has that subtree again.
-    generation: u64,
+fn convert_to_positions(subtrees: &Range<u64>) -> Range<u64> {
+    subtrees.start * SUBTREE_LENGTH..subtrees.end * SUBTREE_LENGTH
 }
 
-impl Progress {
-    fn insert_subtree(&mut self, index: u64, root: Hash) {
-        if self.subtrees.last().is_none_or(|last| last.end <= index) {
-            self.last_root = root;
-        }
-        let position = self.subtrees.partition_point(|range| range.start < index);
-        self.subtrees.insert(position, index..index + 1);
-        self.subtrees.dedup_by(|next, previous| {
-            let is_adjacent = next.start == previous.end;
-            if is_adjacent {
-                previous.end = next.end;
-            }
-            is_adjacent
-        });
-    }
-
-    /// Lists the parts of `ranges` that are not published.
-    fn list_unpublished(&self, ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
-        let mut unpublished = Vec::new();
-        for Range { mut start, end } in ranges {
-            for published in self.subtrees.iter().filter(|published| published.start < end) {
-                unpublished.push(start..published.start);
-                start = start.max(published.end);
-            }
-            unpublished.push(start..end);
-        }
-        unpublished.retain(|range| !range.is_empty());
-        unpublished
-    }
+/// Each list has increasing ranges of subtrees.
+struct Work {
+    /// The node holds these whole, and has yet to publish them.
+    unpublished: Vec<Range<u64>>,
+    /// The store should have these, but the node cannot write them from its own entries.
+    unconfirmed: Vec<Range<u64>>,
+    /// The node holds an entry of each of these.
+    local: Vec<Range<u64>>,
 }
 
 pub struct Publisher<'a> {
     log: &'a StoredLog,
     store: &'a Store,
-    /// Names the file of `progress`. An emptied store has another identity, and so starts again.
-    store_key: Option<Hash>,
+    /// The identity to which the records belong. An emptied store has another, and so starts again.
+    identity: Option<Hash>,
+    /// The subtrees that this node has indexed, and has written unless the store is read-only.
     progress: Progress,
+    /// The subtrees that this node has found in the store without writing them.
+    confirmed: Progress,
     randomness: Randomness,
 }
 
 impl<'a> Publisher<'a> {
     pub fn new(log: &'a StoredLog, store: &'a Store) -> Self {
-        Self {
-            log,
-            store,
-            store_key: None,
-            progress: Progress::default(),
-            randomness: Randomness::from_os(),
-        }
+        let (progress, confirmed) = Default::default();
+        Self { log, store, identity: None, progress, confirmed, randomness: Randomness::from_os() }
     }
 
-    /// Reads the record, and removes the subtrees that a recovery has replaced since it was written.
-    fn load_progress(&self, store_key: Hash) -> Result<Progress> {
-        let mut progress: Progress = self.log.catalog.read_progress(store_key)?.unwrap_or_default();
-        let lineage = self.log.storage.read_lineage()?;
-        if let Some(shared_size) = lineage.find_shared_log_size(progress.generation) {
-            let shared_count = shared_size / SUBTREE_LENGTH;
-            progress.subtrees.retain(|range| range.start < shared_count);
-            if let Some(last) = progress.subtrees.last_mut() {
-                last.end = last.end.min(shared_count);
-                let root = self.log.find_root(NodeId::from_subtree(last.end - 1))?;
-                progress.last_root = root.unwrap_or_default();
-            }
-        }
-        Ok(Progress { generation: lineage.get_number(), ..progress })
+    /// Returns the keys of the files of `progress` and `confirmed`.
+    fn compute_keys(&self, identity: Hash) -> [Hash; 2] {
+        let suffixes: [&[u8]; 2] = [&[self.store.bucket.config.read_only.into()], b"confirmed"];
+        suffixes.map(|suffix| hash_parts(&[&identity.0, suffix]))
     }
 
     /// Returns the subtree's root. A read-only store receives nothing, and the catalog still does.
@@ -117,6 +83,9 @@ impl<'a> Publisher<'a> {
             {
                 self.log.write_subtree(bucket, subtree)?;
             }
+            if self.log.settings.verifies_publications {
+                self.log.verify_subtree(self.store, index, root, |(), _| {})?;
+            }
             for part in parts {
                 bucket.publish_object(&names::format_index_part(part.hash), part.bytes)?;
             }
@@ -125,50 +94,111 @@ impl<'a> Publisher<'a> {
         Ok(root)
     }
 
-    fn update_unpublished(&self) -> Vec<Range<u64>> {
-        let (count, mut ranges) =
-            (self.log.history.count_subtrees(), self.log.list_local_subtrees());
-        if let Some(unproven) = self.log.history.get_unproven_positions() {
-            let (start, end) =
-                (unproven.start / SUBTREE_LENGTH, unproven.end.div_ceil(SUBTREE_LENGTH));
-            ranges = Progress { subtrees: vec![start..end; 1], ..Progress::default() }
-                .list_unpublished(ranges);
+    /// Returns the subtrees that the other stores have, and whether each has responded or failed.
+    fn list_other_subtrees(&self) -> (Vec<Range<u64>>, bool) {
+        let (mut subtrees, mut is_complete) = (Vec::new(), true);
+        for other in self.log.stores.stores.iter().filter(|other| !std::ptr::eq(*other, self.store))
+        {
+            let state = other.state.lock();
+            is_complete &= state.unpublished.is_some() || !state.errors.is_empty();
+            subtrees.extend_from_slice(&state.present_subtrees);
         }
-        let unpublished = self.progress.list_unpublished(ranges);
-        let mut state = self.store.state.lock();
-        (state.unpublished, state.examined_count) = (Some(unpublished.clone()), count);
-        unpublished
+        (join_ranges(&subtrees), is_complete)
     }
 
-    pub fn run_step(&mut self) -> Result<Duration> {
-        let Some(identity) = self.store.state.lock().identity.clone() else {
-            return Ok(IDLE_INTERVAL);
-        };
-        let store_key =
-            hash_parts(&[&identity.hash.0, &[self.store.bucket.config.read_only.into()]]);
-        if self.store_key != Some(store_key) {
-            self.progress = self.load_progress(store_key)?;
-            self.store_key = Some(store_key);
+    fn update_unpublished(&self, identity: Hash) -> Work {
+        let (history, is_read_only) = (&self.log.history, self.store.bucket.config.read_only);
+        let (count, mut whole) = (history.count_subtrees(), self.log.list_local_subtrees());
+        if let Some(unproven) = history.get_unproven_positions() {
+            whole = subtract_ranges(&whole, &[find_covering_subtrees(&unproven)]);
         }
-        if let Some(last) = self.progress.subtrees.last() {
-            let root = self.log.find_root(NodeId::from_subtree(last.end - 1))?;
-            if root.is_some_and(|root| root != self.progress.last_root) {
-                self.progress.subtrees.clear();
+        let unpublished = subtract_ranges(&whole, &self.progress.subtrees);
+        let written = if is_read_only { &[] } else { &self.progress.subtrees[..] };
+        let present = join_ranges(written.iter().chain(&self.confirmed.subtrees));
+
+        let (other_subtrees, is_count_known) = self.list_other_subtrees();
+        let incomplete = [count * SUBTREE_LENGTH..u64::MAX; 1];
+        let stored = subtract_ranges(&history.list_stored(), &incomplete);
+        let other_positions = Vec::from_iter(other_subtrees.iter().map(convert_to_positions));
+        let expected =
+            subtract_ranges(&join_ranges(stored.iter().chain(&other_positions)), &incomplete);
+        let list_covering = |positions: &[Range<u64>]| {
+            join_ranges(&Vec::from_iter(positions.iter().map(find_covering_subtrees)))
+        };
+        let mut unconfirmed = subtract_ranges(&list_covering(&expected), &present);
+        if !is_read_only {
+            unconfirmed = subtract_ranges(&unconfirmed, &unpublished);
+        }
+
+        let mut state = self.store.state.lock();
+        if state.identity.as_ref().is_some_and(|present| present.hash == identity) {
+            let damaged = Vec::from_iter(state.iter_damaged().map(get_subtree_positions));
+            let present_positions = Vec::from_iter(present.iter().map(convert_to_positions));
+            let absent = subtract_ranges(&expected, &subtract_ranges(&present_positions, &damaged));
+            (state.unpublished, state.examined_count) = (Some(unpublished.clone()), count);
+            (state.present_subtrees, state.absent_positions) =
+                (present, is_count_known.then_some(absent));
+        }
+        Work { unpublished, unconfirmed, local: list_covering(&stored) }
+    }
+
+    /// Returns the subtree's root if the store has it.
+    fn find_subtree(&self, index: u64, is_local: bool) -> Result<Option<Hash>> {
+        let Some(root) = self.log.find_root(NodeId::from_subtree(index))? else { return Ok(None) };
+        let bucket = &self.store.bucket;
+        let result = match is_local && self.log.settings.verifies_publications {
+            true => bucket.scan_durable_subtree(index, root, |(), _| {}).map(drop),
+            false => bucket.check_existence(&names::format_subtree(index, root)),
+        };
+        match result {
+            Ok(()) => Ok(Some(root)),
+            // Another node may be about to publish it.
+            Err(StoreError::Missing { .. }) if is_local => Ok(None),
+            // The scrubber copies it from another store, or reports it.
+            Err(error) if error.is_damage() => {
+                self.store.state.lock().record_suspicion(index);
+                Ok(None)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Looks for a run of `work.unconfirmed`, from a random one so that no absent subtree hides the
+    /// others. Returns whether it found one.
+    fn confirm_subtrees(&mut self, identity: Hash, work: &Work) -> Result<bool> {
+        let damaged =
+            Vec::from_iter(self.store.state.lock().damage.keys().map(|index| *index..index + 1));
+        let ranges = subtract_ranges(&work.unconfirmed, &damaged);
+        let count: u64 = ranges.iter().map(|range| range.end - range.start).sum();
+        let skipped_count = self.randomness.sample_u64().checked_rem(count).unwrap_or(0);
+        let indices = ranges.iter().cloned().flatten();
+        let indices = indices.clone().chain(indices).skip(skipped_count as usize);
+        let (mut found, mut download_count) = (Vec::new(), 0);
+        for index in indices.take(SEARCH_BATCH_LENGTH.min(count as usize)) {
+            let is_local = work.local.iter().any(|range| range.contains(&index));
+            let Some(root) = self.find_subtree(index, is_local)? else { break };
+            found.push((index, root));
+            download_count += usize::from(is_local && self.log.settings.verifies_publications);
+            if download_count == CONCURRENT_SUBTREE_COUNT {
+                break;
             }
         }
-        let indices: Vec<_> = self
-            .update_unpublished()
-            .into_iter()
-            .flatten()
-            .take(CONCURRENT_SUBTREE_COUNT)
-            .collect();
-        if indices.is_empty() {
-            return Ok(IDLE_INTERVAL
-                + Duration::from_millis(self.randomness.sample_index(MAX_JITTER_MS) as u64));
+        if found.is_empty() {
+            return Ok(false);
         }
+        self.store.check_identity(identity)?;
+        found.into_iter().for_each(|(index, root)| self.confirmed.insert_subtree(index, root));
+        self.log.catalog.write_progress(self.compute_keys(identity)[1], &self.confirmed)?;
+        Ok(true)
+    }
+
+    fn publish_subtrees(&mut self, identity: Hash, indices: Vec<u64>) -> Result<()> {
         let results =
             map_concurrently(&indices, indices.len(), |index| self.publish_subtree(*index));
-        let mut outcome = Ok(Duration::ZERO);
+        if results.iter().any(Result::is_ok) && !self.store.bucket.config.read_only {
+            self.store.check_identity(identity)?;
+        }
+        let mut outcome = Ok(());
         for (index, result) in indices.into_iter().zip(results) {
             match result {
                 Ok(root) => self.progress.insert_subtree(index, root),
@@ -176,9 +206,37 @@ impl<'a> Publisher<'a> {
             }
         }
         // Pruning may delete these entries next, and only a download could then replace their records.
-        let catalog = &self.log.catalog;
-        catalog.sync_slots(0).and_then(|()| catalog.write_progress(store_key, &self.progress))?;
-        self.update_unpublished();
+        self.log.catalog.sync_slots(0)?;
+        self.log.catalog.write_progress(self.compute_keys(identity)[0], &self.progress)?;
         outcome
+    }
+
+    pub fn run_step(&mut self) -> Result<Duration> {
+        let Some(identity) =
+            self.store.state.lock().identity.as_ref().map(|identity| identity.hash)
+        else {
+            return Ok(IDLE_INTERVAL);
+        };
+        if self.identity != Some(identity) {
+            let [progress, confirmed] =
+                self.compute_keys(identity).map(|key| Progress::load(self.log, key));
+            (self.progress, self.confirmed, self.identity) =
+                (progress?, confirmed?, Some(identity));
+        }
+        self.progress.clear_if_replaced(self.log)?;
+        self.confirmed.clear_if_replaced(self.log)?;
+        let work = self.update_unpublished(identity);
+        let indices = work.unpublished.iter().cloned().flatten().take(CONCURRENT_SUBTREE_COUNT);
+        let indices = Vec::from_iter(indices);
+        if !indices.is_empty() {
+            let result = self.publish_subtrees(identity, indices);
+            self.update_unpublished(identity);
+            return result.map(|()| Duration::ZERO);
+        }
+        if self.confirm_subtrees(identity, &work)? {
+            return Ok(Duration::ZERO);
+        }
+        let jitter_ms = self.randomness.sample_index(MAX_JITTER_MS) as u64;
+        Ok(IDLE_INTERVAL + Duration::from_millis(jitter_ms))
     }
 }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use handoff_types::Randomness;
 
+use super::cursor::ScrubCursor;
 use super::verifier::VerifiedSubtree;
 use super::{IDLE_INTERVAL, RETRY_BACKOFF};
 use crate::catalog::IndexBuilder;
@@ -33,22 +34,20 @@ enum Outcome {
 pub struct Scrubber<'a> {
     log: &'a StoredLog,
     store: &'a Store,
-    randomness: Randomness,
-    /// Each is used modulo the number of subtrees.
-    download_cursor: u64,
-    existence_cursor: u64,
+    download_cursor: ScrubCursor,
+    existence_cursor: ScrubCursor,
     next_scrub_at: Instant,
     next_poll_at: Instant,
 }
 
 impl<'a> Scrubber<'a> {
     pub fn new(log: &'a StoredLog, store: &'a Store) -> Self {
-        let (mut randomness, now) = (Randomness::from_os(), Instant::now());
-        let [download_cursor, existence_cursor] = [(); 2].map(|()| randomness.sample_u64());
+        let now = Instant::now();
+        let [download_cursor, existence_cursor] =
+            [(); 2].map(|()| ScrubCursor::new(Randomness::from_os()));
         Self {
             log,
             store,
-            randomness,
             download_cursor,
             existence_cursor,
             next_scrub_at: now,
@@ -126,9 +125,9 @@ impl<'a> Scrubber<'a> {
     }
 
     fn is_missing(&self, name: &str) -> Result<bool> {
-        match self.store.bucket.read_metadata(name) {
+        match self.store.bucket.check_existence(name) {
             Err(error) if error.is_damage() => Ok(true),
-            result => result.map(|_| false),
+            result => result.map(|()| false),
         }
     }
 
@@ -148,23 +147,28 @@ impl<'a> Scrubber<'a> {
         root.map_or(Ok(false), |root| self.is_missing(&names::format_subtree(index, root)))
     }
 
-    /// Samples the first `count` subtrees. Returns whether it repaired one.
+    /// Samples the first `count` subtrees. Returns whether it repaired one. A cursor stays on a subtree
+    /// whose check or repair fails, so that the error lasts as long as its cause.
     fn scrub_subtrees(&mut self, count: u64) -> Result<bool> {
         for _ in 0..EXISTENCE_BATCH_LENGTH.min(count) {
-            let index = self.existence_cursor % count;
-            self.existence_cursor = index + 1;
-            if self.check_existence(index)? {
-                if self.repair_subtree(index)? != Outcome::Damaged {
-                    return Ok(true);
+            let index = self.existence_cursor.get_index(count);
+            let is_missing = self.check_existence(index)?;
+            let outcome = is_missing.then(|| self.repair_subtree(index)).transpose()?;
+            self.existence_cursor.advance_index();
+            match outcome {
+                None => {}
+                Some(Outcome::Damaged) => {
+                    // A long run of subtrees that nobody has published would otherwise hold the cursor.
+                    self.existence_cursor.end_pass();
+                    break;
                 }
-                // A long run of subtrees that nobody has published would otherwise hold the cursor.
-                self.existence_cursor = self.randomness.sample_u64();
-                break;
+                Some(_) => return Ok(true),
             }
         }
-        let index = self.download_cursor % count;
-        self.download_cursor = index + 1;
-        Ok(self.repair_subtree(index)? == Outcome::Repaired)
+        let index = self.download_cursor.get_index(count);
+        let outcome = self.repair_subtree(index)?;
+        self.download_cursor.advance_index();
+        Ok(outcome == Outcome::Repaired)
     }
 
     pub fn run_step(&mut self) -> Result<Duration> {

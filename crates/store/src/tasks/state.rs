@@ -8,6 +8,7 @@ use handoff_crypto::hash_parts;
 use handoff_types::{Epoch, Hash, Randomness, SignedCheckpoint, SignedHandoff, encode};
 
 use super::IDLE_INTERVAL;
+use super::cursor::ScrubCursor;
 use super::snapshots::SnapshotPublisher;
 use crate::error::Result;
 use crate::stores::Store;
@@ -44,8 +45,7 @@ pub struct StatePublisher<'a> {
     /// The epochs up to this one are published, and this was its record.
     last_epoch: Option<(Epoch, EpochRecord)>,
     snapshots: SnapshotPublisher<'a>,
-    /// The cursor is used modulo the number of published epochs.
-    scrub_cursor: u64,
+    scrub_cursor: ScrubCursor,
     next_scrub_at: Instant,
 }
 
@@ -58,7 +58,7 @@ impl<'a> StatePublisher<'a> {
             store_key: None,
             last_epoch: None,
             snapshots: SnapshotPublisher::new(&store.bucket, source),
-            scrub_cursor: Randomness::from_os().sample_u64(),
+            scrub_cursor: ScrubCursor::new(Randomness::from_os()),
             next_scrub_at: Instant::now(),
         }
     }
@@ -106,10 +106,10 @@ impl<'a> StatePublisher<'a> {
     fn scrub_epochs(&mut self) -> Result<()> {
         let count = self.count_published_epochs();
         if count > 0 && Instant::now() >= self.next_scrub_at {
-            let epoch = Epoch(self.scrub_cursor % count);
+            let epoch = Epoch(self.scrub_cursor.get_index(count));
             let write_count = self.publish_epoch(epoch)?.map_or(0, |(_, write_count)| write_count);
             self.store.state.lock().repair_count += write_count;
-            self.scrub_cursor = epoch.0 + 1;
+            self.scrub_cursor.advance_index();
             if write_count == 0 {
                 self.next_scrub_at = Instant::now() + self.store.bucket.config.get_scrub_interval();
             }

@@ -7,7 +7,7 @@ use handoff_types::{Hash, LogEntry};
 use super::IDLE_INTERVAL;
 use crate::catalog::NodeId;
 use crate::error::Result;
-use crate::stores::{Identity, Store, Verification};
+use crate::stores::{Store, Verification};
 use crate::threads::map_concurrently;
 use crate::{StoredLog, names};
 
@@ -36,12 +36,7 @@ impl StoredLog {
         fold: impl Fn(&mut T, &[LogEntry]),
     ) -> Result<VerifiedSubtree<T>> {
         let (bucket, name) = (&store.bucket, names::format_subtree(index, root));
-        let download = || -> Result<_> {
-            let mut output = T::default();
-            let (_, metadata) =
-                bucket.scan_subtree(index, root, |entries| fold(&mut output, entries))?;
-            Ok((output, metadata))
-        };
+        let download = || bucket.scan_durable_subtree(index, root, &fold);
         let was_published = store.state.lock().is_published(index);
         let (mut result, mut is_repaired) = (download(), false);
         if let Some(error) =
@@ -62,7 +57,6 @@ impl StoredLog {
             }
         }
         let (output, metadata) = result?;
-        bucket.sync_object(&name)?;
         let now = Instant::now();
         let verification = Verification { name, metadata, read_at: now, confirmed_at: now };
         Ok(VerifiedSubtree { output, verification, is_repaired })
@@ -83,14 +77,10 @@ impl<'a> Verifier<'a> {
     /// Extends each verification whose object is unchanged.
     fn refresh_verifications(&self) -> Result<()> {
         let Store { bucket, state } = self.store;
-        let identity =
-            Some(Identity { hash: bucket.read_identity()?, domain: bucket.find_failure_domain()? });
+        let identity = self.log.identify_store(self.store)?;
         let verifications = {
             let mut state = state.lock();
-            if state.identity != identity {
-                (state.identity, state.unpublished) = (identity, None);
-                state.verifications.clear();
-            }
+            state.update_identity(identity);
             state.responded_at = Some(Instant::now());
             state
                 .verifications
@@ -99,7 +89,9 @@ impl<'a> Verifier<'a> {
         };
         let results = map_concurrently(&verifications, 8, |(index, verification)| {
             let confirmed_at = Instant::now();
-            match bucket.read_metadata(&verification.name) {
+            match bucket
+                .read_or_diagnose(&verification.name, || bucket.read_metadata(&verification.name))
+            {
                 Ok(metadata) if metadata == verification.metadata => {
                     state
                         .lock()
@@ -107,11 +99,16 @@ impl<'a> Verifier<'a> {
                         .entry(*index)
                         .and_modify(|entry| entry.confirmed_at = confirmed_at);
                 }
-                Err(error) if !error.is_damage() => return Err(error),
-                _ => _ = state.lock().verifications.remove(index),
+                result => {
+                    state.lock().verifications.remove(index);
+                    result
+                        .map(drop)
+                        .or_else(|error| if error.is_damage() { Ok(()) } else { Err(error) })?;
+                }
             }
             Ok(())
         });
+        self.log.compare_buckets(self.store);
         results.into_iter().collect()
     }
 
@@ -120,6 +117,9 @@ impl<'a> Verifier<'a> {
             .log
             .verify_subtree(self.store, index, root, |(), _| {})
             .map(|verified| verified.verification);
+        // The download may have come from what is below an unmounted directory.
+        let identity = self.store.state.lock().identity.as_ref().map(|identity| identity.hash);
+        identity.map_or(Ok(()), |hash| self.store.check_identity(hash))?;
         let mut state = self.store.state.lock();
         match result {
             // Another read has found damage during the download.

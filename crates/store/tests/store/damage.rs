@@ -6,6 +6,7 @@ use handoff_sync::ObjectStores;
 use handoff_types::{Position, Randomness};
 
 use crate::fixtures::*;
+use crate::server::Server;
 
 const SIZE: u64 = 2 * SUBTREE_LENGTH;
 const HEADER_BYTES: usize = 8 + 1024 * 36;
@@ -145,4 +146,60 @@ fn a_read_only_store_is_confirmed_only_while_it_is_intact() {
         );
     });
     assert_eq!(node.stores.iter_traffic().map(|traffic| traffic.written_bytes).sum::<u64>(), 0);
+}
+
+/// Returns a node that has pruned its only subtree into two buckets, and the server of the first.
+fn prune_into_buckets(scrub_interval_ms: u64) -> (Node, Server) {
+    let servers = [Server::default(), Server::default()];
+    let configs = servers.each_ref().map(|server| StoreConfig {
+        scrub_interval_ms: Some(scrub_interval_ms),
+        ..server.add_endpoint("s3://bucket")
+    });
+    let node = Node::open(&create_disk(SUBTREE_LENGTH, build_entry).0, &configs);
+    node.run_tasks_during(|| node.wait_for_publication());
+    node.prune_subtrees(1);
+    (node, servers[0].clone())
+}
+
+/// MinIO responds with 503 for a bad checksum, and Amazon with 403 for an archival storage class.
+#[test]
+fn an_object_that_a_working_server_cannot_read_is_written_again() {
+    let (node, server) = prune_into_buckets(500);
+    node.run_tasks_during(|| {
+        for (repair_count, failure) in (1..).zip([("/log/", 503), ("/log/", 403)]) {
+            server.0.lock().read_failure = Some(failure);
+            wait_until(|| node.get_report(0).status.repair_count == repair_count);
+            assert_eq!(server.0.lock().read_failure, None);
+        }
+    });
+}
+
+#[test]
+fn a_failed_read_of_a_client_starts_the_repair_and_its_failure_is_reported() {
+    let (node, server) = prune_into_buckets(86_400_000);
+    let read_bytes = node.count_read_bytes();
+    node.run_tasks_during(|| {
+        // A scrubber downloads one subtree at its start.
+        wait_until(|| node.count_read_bytes() > read_bytes + (20 << 20));
+        server.0.lock().write_failure = Some(("/log/", 507));
+        server.0.lock().read_failure = Some(("/log/", 503));
+        assert_eq!(node.log.read_entry(Position(7)).unwrap(), build_entry(7));
+        wait_until(|| node.get_report(0).status.error.is_some_and(|error| error.contains("507")));
+        server.0.lock().write_failure = None;
+        wait_until(|| server.0.lock().read_failure.is_none());
+    });
+}
+
+#[test]
+fn an_outage_is_no_damage() {
+    let (node, server) = prune_into_buckets(1);
+    server.0.lock().read_failure = Some(("/bucket", 503));
+    node.run_tasks_during(|| {
+        wait_until(|| node.get_report(0).status.error.is_some());
+        assert_eq!(node.log.read_entry(Position(7)).unwrap(), build_entry(7));
+        assert_eq!(node.get_report(0).status.damaged_positions, []);
+        server.0.lock().read_failure = None;
+        node.wait_for_publication();
+    });
+    assert_eq!(node.get_report(0).status.repair_count, 0);
 }

@@ -142,8 +142,9 @@ impl Node {
 
     pub fn open_at(disk: &MemoryDisk, configs: &[StoreConfig], data_directory: &Path) -> Self {
         let storage = Storage::open(Arc::new(disk.clone())).unwrap().0;
+        let read_variable = |name: &str| name.contains("ACCESS_KEY").then(|| "credential".into());
         let stores = Arc::new(
-            Stores::open(configs, GENESIS_HASH, data_directory, &|_| None, || {}).unwrap(),
+            Stores::open(configs, GENESIS_HASH, data_directory, &read_variable, || {}).unwrap(),
         );
         let settings = LogSettings { fan_out_bits: 1, ..LogSettings::new(CHAIN_ID) };
         let accounts = AccountIndex::open(&storage, DEFAULT_RUN_LENGTH).unwrap();
@@ -178,6 +179,12 @@ impl Node {
 
     pub fn get_report(&self, index: usize) -> StoreReport {
         self.stores.list_reports().swap_remove(index)
+    }
+
+    pub fn wait_for_unpublished_count(&self, index: usize, expected_count: u64) {
+        wait_until(|| {
+            self.get_report(index).status.unpublished_entry_count == Some(expected_count)
+        });
     }
 
     pub fn wait_for_publication(&self) {

@@ -9,6 +9,7 @@ use handoff_store::names::{DIRECTORY_LENGTH, format_subtree};
 use handoff_types::merkle::Frontier;
 
 use crate::fixtures::*;
+use crate::server::Server;
 
 const SIZE: u64 = 3 * SUBTREE_LENGTH + 100;
 
@@ -99,4 +100,22 @@ fn an_inventory_without_time_lists_the_outermost_directories_and_finds_a_missing
         list_subtrees(0),
         [(0, DIRECTORY_LENGTH - 1), (2 * DIRECTORY_LENGTH, SUBTREE_COUNT)]
     );
+}
+
+#[test]
+fn an_inventory_counts_no_listed_subtree_of_a_store_that_cannot_read_its_oldest() {
+    let server = Server::default();
+    let node = Node::open(&create_disk(SIZE, build_entry).0, &[server.add_endpoint("s3://bucket")]);
+    node.run_tasks_during(|| node.wait_for_publication());
+    let take_short_inventory = || {
+        // The first call selects the number of threads, and the second permits one download.
+        let call_count = AtomicUsize::new(0);
+        let has_time = || call_count.fetch_add(1, Ordering::Relaxed) < 2;
+        let inventory = node.log.take_inventory((&[0..SIZE; 1], SIZE), has_time);
+        (inventory.verified_ranges, inventory.listed_ranges, inventory.errors.len())
+    };
+    let later_positions = SUBTREE_LENGTH..3 * SUBTREE_LENGTH;
+    assert_eq!(take_short_inventory(), (vec![0..SUBTREE_LENGTH; 1], vec![later_positions], 0));
+    server.0.lock().read_failure = Some(("/0000000000-", 403));
+    assert_eq!(take_short_inventory(), (vec![], vec![], 1));
 }

@@ -8,5 +8,6 @@ mod large_entries;
 mod power_loss;
 mod publication;
 mod queries;
+mod server;
 mod settings;
 mod snapshots;

@@ -1,9 +1,11 @@
 //! `unpublished_entry_count`, for which an operator waits before deleting another copy.
 
 use handoff_storage::SUBTREE_LENGTH;
-use handoff_types::{Epoch, Generation, Hash, Lineage, LogEntry, Round};
+use handoff_store::StoreConfig;
+use handoff_types::{Epoch, Generation, Hash, Lineage, LogEntry, Position, Round};
 
 use crate::fixtures::*;
+use crate::server::Server;
 
 #[test]
 fn the_count_is_not_zero_before_the_store_has_responded() {
@@ -52,4 +54,83 @@ fn a_replaced_subtree_is_published_while_the_recovered_log_is_shorter_than_the_l
     assert_eq!(list_objects(&store, "log").len(), 4);
     // The scrubber would count the same upload as a repair.
     assert_eq!(node.get_report(0).status.repair_count, 0);
+}
+
+/// Returns the first count that the node reports for a store.
+fn read_first_count(node: &Node, index: usize) -> u64 {
+    let mut count = None;
+    wait_until(|| {
+        count = node.get_report(index).status.unpublished_entry_count;
+        count.is_some()
+    });
+    count.unwrap()
+}
+
+#[test]
+fn entries_that_the_node_cannot_publish_count_until_another_node_has_published_them() {
+    let original = create_disk(SUBTREE_LENGTH, build_entry).0;
+    for (cause, expected_count) in [
+        ("damage", SUBTREE_LENGTH),
+        ("pruning", SUBTREE_LENGTH - 1000),
+        ("read_only", SUBTREE_LENGTH),
+    ] {
+        let (store, disk) = (create_directory(), original.deep_copy());
+        std::fs::write(store.path().join("identity"), "identity").unwrap();
+        if cause == "damage" {
+            disk.edit_file(&format!("history/{:020}.entries", 0), |bytes| bytes[20_000] ^= 1);
+        }
+        let configs = [StoreConfig { read_only: cause == "read_only", ..build_config(&store) }];
+        let node = Node::open(&disk, &configs);
+        node.storage.history.verify_entries(0..SUBTREE_LENGTH).unwrap();
+        if cause == "pruning" {
+            node.storage.history.prune_below(Position(1000)).unwrap();
+        }
+        node.run_tasks_during(|| {
+            node.wait_for_publication();
+            assert_eq!(read_first_count(&node, 0), expected_count, "{cause}");
+            let archive = Node::open(&original.deep_copy(), &[build_config(&store)]);
+            archive.run_tasks_during(|| archive.wait_for_publication());
+            node.wait_for_unpublished_count(0, 0);
+        });
+    }
+}
+
+#[test]
+fn an_altered_object_of_the_right_length_is_not_published() {
+    let (server, (disk, _)) = (Server::default(), create_disk(SUBTREE_LENGTH, build_entry));
+    let configs = [server.add_endpoint("s3://bucket")];
+    let other = Node::open(&disk.deep_copy(), &configs);
+    other.run_tasks_during(|| other.wait_for_publication());
+    let original = server.0.lock().objects.clone();
+    let key = original.keys().find(|key| key.contains("/log/")).unwrap();
+    server.0.lock().objects.get_mut(key).unwrap()[100_000] ^= 1;
+    let node = Node::open(&disk, &configs);
+    node.run_tasks_during(|| {
+        node.wait_for_unpublished_count(0, 0);
+        assert!(server.0.lock().objects[key] == original[key]);
+    });
+}
+
+#[test]
+fn the_count_of_a_replaced_bucket_covers_what_the_node_has_pruned() {
+    const SIZE: u64 = 2 * SUBTREE_LENGTH;
+    let (servers, (disk, _)) =
+        ([Server::default(), Server::default()], create_disk(SIZE, build_entry));
+    let configs = servers.each_ref().map(|server| server.add_endpoint("s3://bucket"));
+    let node = Node::open(&disk, &configs);
+    node.run_tasks_during(|| node.wait_for_publication());
+    node.prune_subtrees(2);
+    drop(node);
+    servers[0].0.lock().objects.clear();
+    servers[0].0.lock().write_failure = Some(("/log/", 507));
+    let node = Node::open(&disk, &configs);
+    node.run_tasks_during(|| {
+        assert_eq!(read_first_count(&node, 0), SIZE);
+        servers[0].0.lock().write_failure = None;
+        node.wait_for_unpublished_count(0, 0);
+        assert_eq!(
+            servers[0].0.lock().objects.keys().filter(|key| key.contains("/log/")).count(),
+            2
+        );
+    });
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use handoff_types::{PublicKey, Threshold, ValidatorSet};
+use handoff_types::{Position, PublicKey, Threshold, ValidatorSet};
 
 use super::{Archives, Holder, MIN_COPY_COUNT, Pruner};
 use crate::StoreReport;
@@ -41,6 +41,19 @@ impl Holder {
 }
 
 impl Pruner {
+    /// Returns the position below which the log survives the removal of this node's disk, as far as the
+    /// policy requires. It is `None` if the policy relies only on stores that would be lost with the disk.
+    pub fn find_removable_end(&self) -> Option<Position> {
+        if let (Archives::Listed(addresses), Some(stores)) = (&self.policy.archives, &self.stores)
+            && addresses.is_empty()
+            && let reports = stores.list_reports()
+            && reports.iter().all(|store| store.copy_index.is_none())
+        {
+            return reports.iter().any(|store| store.identity.is_none()).then_some(Position(0));
+        }
+        Some(Position(self.get_prunable_end_position()))
+    }
+
     fn find_listed_holder(&self, address: &str, context: &Context) -> Option<&Holder> {
         let identity = context.transport.find_seed(address)?;
         self.holders.iter().find(|holder| holder.peer.get_identities().contains(&identity))
