@@ -88,6 +88,11 @@ impl Plan {
     /// Returns how many entries of the history of `report` the plan keeps, if later ones may belong
     /// to a discarded history.
     pub(crate) fn find_kept_log_size(&self, report: &Report) -> Option<u64> {
-        self.lineage.find_shared_log_size(report.find_started_lineage().get_number())
+        // A power loss can leave the entries of a generation without any of its blocks.
+        let stored_number = report.state.lineage.get_number();
+        self.lineage.find_shared_log_size(match self.lineage.has_generation(stored_number) {
+            true => stored_number,
+            false => report.find_started_lineage().get_number(),
+        })
     }
 }

@@ -84,6 +84,20 @@ fn a_started_generation_ignores_a_discarded_lock_and_refuses_a_discarded_head()
 }
 
 #[test]
+fn a_plan_keeps_the_entries_of_a_continued_generation_of_which_a_report_has_no_block()
+-> Result<(), RecoveryError> {
+    let (mut fixture, first) = build_applied_fixture()?;
+    let state = &mut fixture.reports[0].state;
+    (state.committed_generation, state.log_size) = (first.lineage.get_number(), 7);
+    state.head = fixture.chain.history[0].1.head;
+    let second = fixture.compute_plan()?;
+    let find_kept_size = |report| second.find_kept_log_size(report);
+    let kept_sizes = Vec::from_iter(fixture.reports.iter().map(find_kept_size));
+    assert_eq!(kept_sizes, [Some(7), Some(7), Some(7), Some(0)]);
+    Ok(())
+}
+
+#[test]
 fn a_certificate_after_the_branch_verifies_only_in_the_new_domain() -> Result<(), RecoveryError> {
     let (mut fixture, first) = build_applied_fixture()?;
     let lock = fixture.certify_block_in_lineage(1, 3, &first.lineage);
