@@ -189,6 +189,12 @@ export class Reader {
     throw createMalformedError(`${this.name} has the counter ${counter}, expected less than 2^53`);
   }
 
+  /** Reads an integer that a sender chooses. From 2^53 on, it is a decimal string. */
+  readUint64(): Uint64 {
+    const value = this.readInteger(8);
+    return value <= Number.MAX_SAFE_INTEGER ? Number(value) : String(value);
+  }
+
   readString(): string {
     const bytes = this.readBytes(this.readNumber(4));
     try {

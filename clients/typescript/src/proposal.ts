@@ -140,11 +140,8 @@ function readChanges(reader: Reader): ParameterChanges {
     entries.push(...Object.entries(added));
     if (!isPresent) continue;
     if (type === "boolean") entries.push([name, readBoolean()]);
-    else
-      entries.push([
-        name,
-        type === "string" ? String(reader.readInteger(size)) : reader.readNumber(size),
-      ]);
+    else if (type === "string") entries.push([name, String(reader.readInteger(size))]);
+    else entries.push([name, size === 8 ? reader.readUint64() : reader.readNumber(size)]);
   }
   return Object.fromEntries(entries);
 }
@@ -175,7 +172,7 @@ export function readProposal(reader: Reader): Proposal {
   const type = reader.readVariant(PROPOSAL_TYPES);
   switch (type) {
     case "drop":
-      return { type, epoch: reader.readNumber(), accounts: readAccounts(reader) };
+      return { type, epoch: reader.readUint64(), accounts: readAccounts(reader) };
     case "remove":
       return { type, accounts: readAccounts(reader) };
     case "admit":
@@ -183,7 +180,7 @@ export function readProposal(reader: Reader): Proposal {
     case "set_parameters":
       return { type, changes: readChanges(reader) };
     case "freeze_now":
-      return { type, epoch: reader.readNumber() };
+      return { type, epoch: reader.readUint64() };
     case "require_bound_signatures":
       return { type };
   }

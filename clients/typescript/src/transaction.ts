@@ -231,7 +231,7 @@ function readAction(reader: Reader, isNested = false): Action {
     case "set_address":
       return { type, address: reader.readString() };
     case "withdraw":
-      return { type, epoch: reader.readNumber() };
+      return { type, epoch: reader.readUint64() };
     case "set_owner":
       return { type, owner: reader.readHex(32) };
     case "accept_ownership":

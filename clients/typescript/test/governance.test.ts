@@ -32,6 +32,32 @@ test("withdrawals, owner changes and votes are signed and decoded", () => {
   }
 });
 
+test("an entry whose sender has chosen an integer of 2^53 or more is decoded exactly", () => {
+  const [sender, epoch] = [handoff.deriveAccount(seed), String(2n ** 64n - 1n)];
+  const proposals: handoff.Proposal[] = [
+    { type: "freeze_now", epoch: String(2 ** 53) },
+    { type: "drop", epoch, accounts: [sender] },
+    {
+      type: "set_parameters",
+      changes: { epoch_duration_ms: epoch, block_interval_ms: 2 ** 53 - 1 },
+    },
+  ];
+  const actions: handoff.Action[] = [
+    { type: "withdraw", epoch },
+    ...proposals.map((proposal) => ({ type: "vote", proposal }) as const),
+  ];
+  for (const action of actions) {
+    const body = { sender, nonce: "1", expires_at_ms: 1, action };
+    const encodedBody = Buffer.from(handoff.encodeTransactionBody(body)).toString("hex");
+    // The position, epoch, time and signature are zeros, and the outcome is `insufficient_balance`.
+    const leaf = `${"00".repeat(24)}${encodedBody}${"00".repeat(64)}0200`;
+    assert.deepEqual(
+      handoff.decodeLogEntry(transactionVectors.chain_id, leaf).transaction.body,
+      body,
+    );
+  }
+});
+
 test("a proposal with repeated accounts or a fixed parameter is not signed", () => {
   const sender = handoff.deriveAccount(seed);
   const proposals: handoff.Proposal[] = [
