@@ -187,9 +187,8 @@ async function verifySignature(
   latestEpoch: number,
 ): Promise<Candidate | undefined> {
   const summary = summarizeCheckpoint(signed);
-  // Another relayer may have retired the key of a deferred checkpoint since the previous step.
-  const signerEpochs = signed.isDeferred ? [summary.epoch] : [];
-  const call = await addStatements(signed.node, signerEpochs, latestEpoch, (statements) =>
+  // A fork's handoff may have retired the key of the chain's newest checkpoint.
+  const call = await addStatements(signed.node, [summary.epoch], latestEpoch, (statements) =>
     buildCheckpointConflictCall(signed, signed, statements),
   );
   const errorName = await view.findRevert(call);

@@ -2,7 +2,13 @@
 
 import type { NodeClient } from "./client.js";
 import { ApiError } from "./errors.js";
-import { Verification, checkLog, fetchCheckpoint } from "./provider.js";
+import {
+  Verification,
+  checkLog,
+  discardRecoveryClaim,
+  fetchCheckpoint,
+  isConflict,
+} from "./provider.js";
 import type { TrustedState } from "./verifier.js";
 
 /** Once a majority agrees, a node that has not responded for this long is abandoned. */
@@ -25,12 +31,18 @@ export class NodeComparison {
       const checkpoint = await fetchCheckpoint(node);
       this.#silentSinceMs.delete(node);
       await verification.advanceToCheckpoint(checkpoint);
-      if (verification.state.checkpoint === trusted.checkpoint)
-        await checkLog(source, trusted, checkpoint);
     } catch (error) {
       if (!isTimeout(error)) this.#silentSinceMs.delete(node);
       await verification.diagnoseFailure(error);
     }
+    const { checkpoint, conflict, state } = verification;
+    if (!checkpoint || conflict || state.checkpoint !== trusted.checkpoint) return;
+    // The node lags, so only `source` can prove that the two logs do not diverge.
+    await checkLog(source, trusted, checkpoint).catch((error: unknown) => {
+      verification.error = discardRecoveryClaim(error);
+      if (isConflict(error)) verification.conflict = error;
+      else verification.sourceError = verification.error;
+    });
   }
 
   /**

@@ -48,6 +48,33 @@ export function getGenerationNumber(records: readonly HandoffRecord[]): number {
 }
 
 /**
+ * Returns how many entries the history of `records` shares with generation `number`. That is `Infinity`
+ * unless they prove a higher generation, and 0 if `number` is no ancestor of the newest one.
+ *
+ * The result is `undefined` if a generation between the two is neither in `records` nor among the
+ * unverified `ancestors`, which count only if their id is the `parent_id` of a proven generation.
+ */
+export function findSharedLogSize(
+  records: readonly HandoffRecord[],
+  number: number,
+  ancestors: readonly Generation[] = [],
+): number | undefined {
+  let generation = findNewestGeneration(records);
+  if (generation === undefined || generation.number <= number) return Infinity;
+  const known = [...listGenerations(records), ...ancestors];
+  const byId = new Map(known.map((known) => [computeGenerationId(known), known]));
+  let logSize = Infinity;
+  // Each step moves to a parent, and a chain of hashes has no cycle.
+  while (generation.number > number) {
+    logSize = Math.min(logSize, generation.log_size);
+    if (generation.parent_id === ORIGIN_ID) return number === 0 ? logSize : 0;
+    generation = byId.get(generation.parent_id);
+    if (generation === undefined) return undefined;
+  }
+  return generation.number === number ? logSize : 0;
+}
+
+/**
  * Returns the fork if the first of `handoffs` that differs from the history of `state` enters the same
  * epoch. It throws unless that handoff has a valid signature. `handoffs` begin at the first of
  * `listTrustedRecords`. The records are the common ones, and the fork's up to its highest generation.

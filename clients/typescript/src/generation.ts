@@ -73,8 +73,8 @@ export function hashGenerationPreimage({ transcript_hash, generation }: Generati
   return bytesToHex(hash);
 }
 
-/** Omits the fields that the hash does not cover, and gives the others one type and case. */
-function copyPreimage({ transcript_hash, generation }: GenerationPreimage): GenerationPreimage {
+/** Omits the fields that the id does not cover, and gives the others one type and case. */
+export function copyGeneration(generation: Generation): Generation {
   const copyNumber = (value: unknown) => {
     if (Number.isSafeInteger(value)) return value as number;
     throw createMalformedError(
@@ -82,20 +82,21 @@ function copyPreimage({ transcript_hash, generation }: GenerationPreimage): Gene
     );
   };
   return {
-    transcript_hash: transcript_hash.toLowerCase(),
-    generation: {
-      number: copyNumber(generation.number),
-      parent_id: generation.parent_id.toLowerCase(),
-      plan_hash: generation.plan_hash.toLowerCase(),
-      branch_epoch: copyNumber(generation.branch_epoch),
-      branch_rounds: [
-        copyNumber(generation.branch_rounds[0]),
-        copyNumber(generation.branch_rounds[1]),
-      ],
-      log_size: copyNumber(generation.log_size),
-      first_trusted_epoch: copyNumber(generation.first_trusted_epoch),
-    },
+    number: copyNumber(generation.number),
+    parent_id: generation.parent_id.toLowerCase(),
+    plan_hash: generation.plan_hash.toLowerCase(),
+    branch_epoch: copyNumber(generation.branch_epoch),
+    branch_rounds: [
+      copyNumber(generation.branch_rounds[0]),
+      copyNumber(generation.branch_rounds[1]),
+    ],
+    log_size: copyNumber(generation.log_size),
+    first_trusted_epoch: copyNumber(generation.first_trusted_epoch),
   };
+}
+
+function copyPreimage({ transcript_hash, generation }: GenerationPreimage): GenerationPreimage {
+  return { transcript_hash: transcript_hash.toLowerCase(), generation: copyGeneration(generation) };
 }
 
 /**

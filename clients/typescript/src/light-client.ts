@@ -1,19 +1,29 @@
 /**
  * Fetches proofs from nodes that it does not trust. A call takes the first valid proof, and compares
- * it with every other node. A node that sends an invalid proof or is in a lower generation is skipped.
+ * it with every other node. A node is skipped if it sends an invalid proof, is in a lower generation,
+ * withholds a consistency proof, or sends a proof that the comparison shows to be outdated.
  * Only a page within the log that the previous call has compared needs no comparison.
  * The state changes only when a call succeeds, and calls run one at a time. After two valid proofs
  * have conflicted, every call throws that conflict.
  */
 
 import { parseAccount } from "./account.js";
-import { verifyBacklogPage } from "./backlog.js";
 import { type ProvenBalance, verifyBalance } from "./balance.js";
+import {
+  type Call,
+  type CallResult,
+  NoProofError,
+  type ProofResult,
+  createTooFewError,
+  selectError,
+} from "./call.js";
 import type { Client, NodeClient } from "./client.js";
 import { NodeComparison, isTimeout } from "./comparison.js";
+import { findCursorError } from "./cursors.js";
+import { PageFetcher } from "./entries.js";
 import { ApiError, VerificationError, hasApiErrorCode } from "./errors.js";
-import { findNewestGeneration, findReplacement, getGenerationNumber } from "./forks.js";
-import type { Handoff } from "./generation.js";
+import { findReplacement, getGenerationNumber } from "./forks.js";
+import { type Handoff, HistoryReplacedError } from "./generation.js";
 import {
   appendHandoffs,
   createPreimageAdder,
@@ -22,18 +32,24 @@ import {
   replaceRecords,
 } from "./history.js";
 import type { Cursor, LogEntry, LogPage } from "./log.js";
-import { checkPageGeneration, fetchProvenGeneration } from "./page-generation.js";
-import { verifyPage } from "./page.js";
 import {
   Verification,
   checkLog,
+  discardRecoveryClaim,
   fetchCheckpoint,
+  fetchGenerations,
   fetchOlderHistory,
   fetchPage,
 } from "./provider.js";
 import { type ProvenValue, verifyStateValue } from "./state.js";
 import { decodeCheckpoint } from "./statement.js";
-import { type Receipt, type TrustedState, getLatestEpoch, verifyReceipt } from "./verifier.js";
+import {
+  type Receipt,
+  type TrustedState,
+  getLatestEpoch,
+  getTrustedCheckpoint,
+  verifyReceipt,
+} from "./verifier.js";
 
 /** A node whose newest checkpoint is older may be partitioned from the chain. */
 const MAX_CHECKPOINT_AGE_MS = 5000;
@@ -58,19 +74,30 @@ export interface VerifiedReceipt extends Update {
   receipt: Receipt;
 }
 
-/** Fetches and verifies one node's proof, and returns its content. */
-type FetchProof<T> = (verification: Verification) => Promise<ProofResult<T>>;
-
-interface ProofResult<T> {
-  content: T;
-  isOutdated?: boolean;
-  /** The content lies within the log that the previous call has compared, and changes no state. */
-  isCompared?: boolean;
-}
-
 interface Candidate<T> extends ProofResult<T> {
   source: Verification;
 }
+
+/** What the comparisons of one call have established. */
+interface Progress {
+  /** The nodes to compare. */
+  nodes: readonly NodeClient[];
+  /** The URLs of the nodes that may still supply the proof. */
+  sourceUrls: Set<string>;
+  attempts: Verification[];
+  witnesses: Verification[];
+  minGeneration: number;
+  /** The newest epoch and the longest log in the first comparison whose proof was older. */
+  minimum?: Extent;
+}
+
+interface Extent {
+  epoch: number;
+  logSize: number;
+}
+
+/** The node is not among the `sourceUrls`. */
+class ExcludedNodeError extends Error {}
 
 /** A valid checkpoint, which counts only if no other node has a newer one. */
 class OutdatedCheckpointError extends Error {
@@ -88,9 +115,43 @@ function isExpiry(error: unknown): boolean {
   return hasVerificationCode(error, "trust_expired");
 }
 
-/** After a node's `history_replaced`, only a node of the discarded history could serve the cursor. */
-function isFinal(error: unknown): boolean {
-  return isExpiry(error) || hasApiErrorCode(error, "history_replaced");
+function raisePosition(minPosition: number | undefined, logSize = 0): number | undefined {
+  return logSize > 0 ? Math.max(minPosition ?? 0, logSize - 1) : minPosition;
+}
+
+function measureExtent(verifications: readonly Verification[]): Extent {
+  const states = verifications.map(({ state }) => state);
+  return {
+    epoch: Math.max(...states.map(({ current }) => current.epoch)),
+    logSize: Math.max(...states.map((state) => getTrustedCheckpoint(state)?.log_size ?? 0)),
+  };
+}
+
+/** Returns `stale` if the proof of `source` has a key that is retired at `minimum`, or a shorter log. */
+function findOutdatedError(
+  source: Verification,
+  { logSize = Infinity }: ProofResult<unknown>,
+  minimum?: Extent,
+): ApiError | undefined {
+  const { node, claimedEpoch: epoch = Infinity } = source;
+  if (!minimum || (epoch >= minimum.epoch && logSize >= minimum.logSize)) return undefined;
+  const message = `${node.url} sent an outdated proof, expected one of epoch ${minimum.epoch} and ${minimum.logSize} entries`;
+  return new ApiError("stale", message, true);
+}
+
+/**
+ * Returns why the source has not proved a log that it must have: any that is longer than that of
+ * `trusted`. Without a trusted log, a lagging node's checkpoint may be of any epoch, and thus pruned.
+ */
+function findWithheldProof(trusted: TrustedState, witnesses: readonly Verification[]): unknown {
+  const known = getTrustedCheckpoint(trusted);
+  const isRequired = ({ checkpoint, sourceError }: Verification) => {
+    if (checkpoint === undefined || sourceError === undefined) return false;
+    if (!known?.log_size) return !hasApiErrorCode(sourceError, "pruned");
+    const { log_size, log_root } = decodeCheckpoint(checkpoint.message);
+    return log_size >= known.log_size && log_root !== known.log_root;
+  };
+  return witnesses.find(isRequired)?.sourceError;
 }
 
 function createGenerationError(verification: Verification, expected: number): ApiError {
@@ -110,19 +171,21 @@ function createGenerationError(verification: Verification, expected: number): Ap
  */
 export class LightClient {
   #state: TrustedState;
-  /** This is `#state` with the handoffs and preimages that failed calls have added to its history. */
+  /** This is `#state` with what failed calls and the running one have verified. */
   #trusted: TrustedState;
+  /** The handoffs that lead from `#state` to `#trusted`. */
+  readonly #newHandoffs: Handoff[] = [];
   /** Whether the history is known to cover the trusting period, as far as its limit allows. */
   #isHistoryComplete = false;
-  /** Whether the nodes were asked for a preimage that the saved history may lack. */
-  #hasRequestedPreimage = false;
+  /** The epoch of the last handoff whose missing preimage the nodes were asked for. */
+  #preimageEpoch: number | undefined;
   /** These nodes are not asked for the history again, since each attempt verifies its signatures. */
   readonly #nodesWithInvalidHistory = new Set<NodeClient>();
   readonly #comparison: NodeComparison;
   readonly #minProviders: number;
   #conflict: VerificationError | undefined;
-  /** The `uncompared_providers` of the previous call, if that call has succeeded. */
-  #uncomparedProviders: Update["uncompared_providers"] | undefined;
+  /** The result of the last comparison, unless a call has failed since. */
+  #lastComparison: Pick<CallResult<unknown>, "uncompared" | "responsiveNodes"> | undefined;
   #queue: Promise<unknown> = Promise.resolve();
 
   constructor(
@@ -180,58 +243,40 @@ export class LightClient {
 
   /**
    * Returns up to 5,000 verified entries from `cursor` on, after waiting up to `waitMs` for the first.
-   * They are those that `account` sent or received, or all entries without one. Continue from
+   * They are those that `account` sent or received, or all entries without one. The nodes compare an
+   * account's page, so only all of those that are compared can omit an entry. Continue from
    * `getNextCursor(page)`, or after the `ApiError` `history_replaced` from its `resumeFrom`.
    */
-  async fetchEntries(
-    account: string | undefined,
-    cursor: Cursor,
-    waitMs = 0,
-  ): Promise<Update & LogPage> {
-    const result = await this.#enqueueCall(async (verification) => {
-      const { node, trusted } = verification;
-      const request = {
-        from: cursor.position,
-        account: account === undefined ? undefined : parseAccount(account),
-      };
-      const response = await node.getReceiptPage(request.account, cursor, waitMs);
-      const isTrustValid = this.getTimeMs() < trusted.trusted_at_ms + trusted.trusting_period_ms;
-      const isSameGeneration =
-        response.generation === cursor.generation &&
-        verification.getGenerationNumber() <= cursor.generation;
-      if (this.#uncomparedProviders && isTrustValid && isSameGeneration) {
-        const page = await verifyBacklogPage(node, trusted, response, request);
-        if (page) return { content: page, isCompared: true };
+  fetchEntries(account: string | undefined, cursor: Cursor, waitMs = 0): Promise<Update & LogPage> {
+    const context = {
+      nodes: this.#listNodes(),
+      minProviders: this.#minProviders,
+      getTimeMs: this.getTimeMs,
+      isCompared: () => this.#lastComparison !== undefined,
+      discardComparison: () => (this.#lastComparison = undefined),
+      runCall: <T>(call: Call<T>) => this.#runCall(call),
+    };
+    return this.#enqueueJob(async () => {
+      const id = account === undefined ? undefined : parseAccount(account);
+      try {
+        return await new PageFetcher(context, id, cursor).fetchPage(waitMs);
+      } catch (error) {
+        if (!(error instanceof HistoryReplacedError)) throw error;
+        throw findCursorError(cursor, getRecords(this.#trusted), error) ?? error;
       }
-      await verification.followHandoffs(response.checkpoint);
-      const { state, page } = verifyPage(verification.state, response, request, this.getTimeMs());
-      await checkLog(node, trusted, response.checkpoint);
-      verification.needsGeneration = true;
-      const claimed = page.generation === cursor.generation ? 0 : page.generation;
-      checkPageGeneration(
-        cursor,
-        page.generation,
-        await fetchProvenGeneration(verification, claimed),
-      );
-      verification.state = state;
-      return { content: page };
     });
-    // The comparison may have supplied a preimage that the page's node has withheld.
-    const proven = findNewestGeneration(getRecords(result.state));
-    if (proven && proven.number > result.generation)
-      checkPageGeneration(cursor, result.generation, proven);
-    return result;
   }
 
   /**
-   * Returns the verified balance at a checkpoint that includes the entry at `minPosition`. Without
-   * it, a node may present an old balance. The error `not_found` is a node's word: it has no proof.
+   * Returns the verified balance at a checkpoint that includes the entry at `minPosition`, and every
+   * entry of the nodes' first responses. Without `minPosition`, nodes that all lie may present an old
+   * balance. The error `not_found` is a node's word: it has no proof.
    */
   fetchBalance(account: string, minPosition?: number): Promise<Update & ProvenBalance> {
-    return this.#enqueueCall(async (verification) => {
+    return this.#enqueueCall(async (verification, provedSize) => {
       const { node, trusted } = verification;
       const expected = parseAccount(account);
-      const proof = await node.getBalanceProof(expected, minPosition);
+      const proof = await node.getBalanceProof(expected, raisePosition(minPosition, provedSize));
       await verification.followHandoffs(proof.checkpoint);
       const { state, proven } = verifyBalance(verification.state, proof, this.getTimeMs());
       const minLogSize = (minPosition ?? -1) + 1;
@@ -243,18 +288,19 @@ export class LightClient {
       }
       await checkLog(node, trusted, proof.checkpoint);
       verification.state = state;
-      return { content: proven };
+      return { content: proven, logSize: proven.log_size };
     });
   }
 
   /**
    * Returns the verified value of `key` in the application's state map, at a checkpoint that includes
-   * the entry at `minPosition`. Without it, a node may present an old value.
+   * the entry at `minPosition`. Without it, nodes that all lie may present an old value.
    */
   fetchStateValue(key: string, minPosition?: number): Promise<Update & ProvenValue> {
-    return this.#enqueueCall(async (verification) => {
+    return this.#enqueueCall(async (verification, provedSize) => {
       const { node, trusted } = verification;
-      const proof = { ...(await node.getStateProof(key, minPosition)), key };
+      const position = raisePosition(minPosition, provedSize);
+      const proof = { ...(await node.getStateProof(key, position)), key };
       await verification.followHandoffs(proof.checkpoint);
       const { state, proven } = verifyStateValue(verification.state, proof, this.getTimeMs());
       const minLogSize = (minPosition ?? -1) + 1;
@@ -266,7 +312,7 @@ export class LightClient {
       }
       await checkLog(node, trusted, proof.checkpoint);
       verification.state = state;
-      return { content: proven };
+      return { content: proven, logSize: proven.log_size };
     });
   }
 
@@ -275,55 +321,135 @@ export class LightClient {
     return [...new Map(this.client.nodes.map((node) => [node.url, node])).values()];
   }
 
-  #enqueueCall<T>(fetchProof: FetchProof<T>): Promise<Update & T> {
-    const result = this.#queue.then(() => this.#runCall(fetchProof));
-    this.#queue = result.then(
-      ({ uncompared_providers }) => (this.#uncomparedProviders = uncompared_providers),
-      () => (this.#uncomparedProviders = undefined),
+  #enqueueCall<T>(fetchProof: Call<T>["fetchProof"]): Promise<Update & T> {
+    return this.#enqueueJob(() => this.#runCall({ fetchProof }));
+  }
+
+  #enqueueJob<T>(runJob: () => Promise<CallResult<T>>): Promise<Update & T> {
+    const result = this.#queue.then(runJob).then(
+      ({ content, uncompared: uncompared_providers }) => {
+        const [state, handoffs] = [(this.#state = this.#trusted), this.#newHandoffs.splice(0)];
+        return { ...content, state, handoffs, uncompared_providers };
+      },
+      (error: unknown) => {
+        this.#lastComparison = undefined;
+        throw error instanceof NoProofError ? error.cause : error;
+      },
     );
+    this.#queue = result.catch(() => undefined);
     return result;
   }
 
-  /** Repeats the call whenever the comparison shows that its source is in a lower generation. */
-  async #runCall<T>(fetchProof: FetchProof<T>): Promise<Update & T> {
+  #startProgress({ source }: { source?: NodeClient }, nodes: readonly NodeClient[]): Progress {
+    const sourceUrls = new Set(
+      nodes.map(({ url }) => url).filter((url) => url === (source?.url ?? url)),
+    );
+    return { nodes, sourceUrls, attempts: [], witnesses: [], minGeneration: 0 };
+  }
+
+  /** Advances `#trusted` to the proof of `call`. */
+  async #runCall<T>(call: Call<T>): Promise<CallResult<T>> {
     if (this.#conflict !== undefined) throw this.#conflict;
-    const attempts: Verification[] = [];
-    for (let minGeneration = 0; ;) {
-      const { source, content, isCompared } = await this.#fetchCandidate(
-        fetchProof,
-        attempts,
-        minGeneration,
-      );
+    const progress = this.#startProgress(call, this.#listNodes());
+    const { source, ...result } = await this.#selectProof(call, progress).catch(
+      async (error: unknown) => {
+        throw await this.#deferDuringRecovery(error, call, progress);
+      },
+    );
+    this.#trusted = replaceRecords(source.state, source.records);
+    this.#newHandoffs.push(...source.handoffs);
+    return { ...result, source: source.node };
+  }
+
+  /**
+   * No handoff proves a generation before its `first_trusted_epoch`, so this returns `stale` in place of
+   * an `error` that may result from one. A conflict remains if it also exists without the nodes that
+   * claim such a generation. So a false claim withholds only what its node could have withheld anyway.
+   */
+  async #deferDuringRecovery<T>(error: unknown, call: Call<T>, progress: Progress) {
+    const cause = error instanceof NoProofError ? error.cause : error;
+    const isFork = error === this.#conflict && !(error instanceof HistoryReplacedError);
+    if (!isFork && !hasVerificationCode(cause, "invalid_consistency_proof")) return error;
+    const all = [...progress.attempts, ...progress.witnesses];
+    const proven = this.#findHighestGeneration(all);
+    const responsive = all.filter(({ claimedEpoch }) => claimedEpoch !== undefined);
+    const requests = [...new Set(responsive.map(({ node }) => node))].map(async (node) => {
+      const number = (await fetchGenerations(node)).at(-1)?.number ?? 0;
+      return number > proven ? [{ url: node.url, number }] : [];
+    });
+    const claims = (await Promise.all(requests)).flat();
+    if (claims[0] === undefined) return error;
+    const others = progress.nodes.filter(({ url }) => claims.every((claim) => claim.url !== url));
+    this.#conflict = undefined;
+    const repeatedError: unknown = await this.#selectProof(
+      call,
+      this.#startProgress({}, others),
+    ).catch((error: unknown) => error);
+    if (repeatedError === this.#conflict) return repeatedError;
+    const message = `${claims[0].url} claims generation ${claims[0].number}, which no handoff proves yet, and ${(cause as Error).message}`;
+    const staleError = new ApiError("stale", message, true);
+    return isFork ? staleError : new NoProofError(staleError);
+  }
+
+  /** Asks for another proof whenever the comparison shows that the last one does not count. */
+  async #selectProof<T>(call: Call<T>, progress: Progress) {
+    const { attempts, sourceUrls } = progress;
+    for (;;) {
+      const candidate = await this.#fetchCandidate(call, progress);
+      const { source, content } = candidate;
       // After a failed attempt, the comparison must decide whether that node has a conflict.
-      if (isCompared && attempts.length === 1) {
-        const uncompared_providers = this.#uncomparedProviders ?? [];
-        return { ...content, state: this.#state, handoffs: [], uncompared_providers };
-      }
-      await this.#completeHistory(source.node);
-      source.records = appendHandoffs(this.#trusted, source.handoffs);
-      const nodes = this.#listNodes();
-      const needsRequest = ({ url }: NodeClient) =>
-        url !== source.node.url &&
-        !attempts.some(({ node, error }) => node.url === url && isTimeout(error));
-      const witnesses = await this.#comparison.compareNodes(
-        source.node,
-        replaceRecords(source.state, source.records),
-        nodes.filter(needsRequest),
-        Math.max(Math.floor(nodes.length / 2), this.#minProviders - 1),
-      );
-      const all = [...attempts, ...witnesses];
-      await this.#sharePreimages(all, source);
-      minGeneration = Math.max(minGeneration, this.#findHighestGeneration(all));
+      if (candidate.isCompared && attempts.length === 1 && this.#lastComparison)
+        return { source, content, ...this.#lastComparison };
+      await this.#compareSource(source, progress);
+      const { minGeneration, witnesses } = progress;
       if (source.getGenerationNumber() < minGeneration) continue;
+      const isCurrent = (other: Verification) => other.getGenerationNumber() === minGeneration;
       // `source` shows that its generation contains the state, so a conflict is a fork.
-      this.#conflict = all.find(
-        (other) => other.conflict && other.getGenerationNumber() === minGeneration,
+      this.#conflict = [...attempts, ...witnesses].find(
+        (other) => other.conflict && isCurrent(other),
       )?.conflict;
       if (this.#conflict !== undefined) throw this.#conflict;
-      const uncompared_providers = this.#listUncompared(source, attempts, witnesses);
-      this.#state = this.#trusted = replaceRecords(source.state, source.records);
-      return { ...content, state: this.#state, handoffs: source.handoffs, uncompared_providers };
+      const current = witnesses.filter(isCurrent);
+      // The minimum rises only once, since a busy chain always has a newer checkpoint.
+      const extent = measureExtent([source, ...current]);
+      if (progress.minimum === undefined && findOutdatedError(source, candidate, extent)) {
+        progress.minimum = extent;
+        continue;
+      }
+      source.error = findWithheldProof(this.#trusted, current);
+      if (source.error === undefined) {
+        const uncompared = this.#listUncompared(source, attempts, witnesses);
+        source.error = await call.checkContent?.(content, source);
+        if (source.error === undefined) {
+          const responsive = [source, ...current.filter(({ checkpoint }) => checkpoint)];
+          this.#lastComparison = {
+            uncompared,
+            responsiveNodes: responsive.map(({ node }) => node),
+          };
+          return { source, content, ...this.#lastComparison };
+        }
+      }
+      sourceUrls.delete(source.node.url);
     }
+  }
+
+  /** Sets the `witnesses` and the `minGeneration` of `progress`. */
+  async #compareSource(source: Verification, progress: Progress): Promise<void> {
+    const { nodes, attempts } = progress;
+    await this.#completeHistory(source.node);
+    source.records = appendHandoffs(this.#trusted, source.handoffs);
+    const needsRequest = ({ url }: NodeClient) =>
+      url !== source.node.url &&
+      !attempts.some(({ node, error }) => node.url === url && isTimeout(error));
+    progress.witnesses = await this.#comparison.compareNodes(
+      source.node,
+      replaceRecords(source.state, source.records),
+      nodes.filter(needsRequest),
+      Math.max(Math.floor(nodes.length / 2), this.#minProviders - 1),
+    );
+    const all = [...attempts, ...progress.witnesses];
+    await this.#sharePreimages(all, source);
+    progress.minGeneration = Math.max(progress.minGeneration, this.#findHighestGeneration(all));
   }
 
   #findHighestGeneration(verifications: readonly Verification[]): number {
@@ -346,25 +472,27 @@ export class LightClient {
     });
     const actual = nodes.length - uncompared.length;
     if (actual >= this.#minProviders) return uncompared;
-    const causes = uncompared.map(({ url, cause }) => `; ${url}: ${cause}`).join("");
-    const message = `only ${actual} providers were compared, expected at least ${this.#minProviders}`;
-    throw new ApiError("too_few_providers", message + causes, true);
+    throw createTooFewError(actual, this.#minProviders, uncompared);
   }
 
   /**
    * Returns the first valid proof of the highest known generation, and adds each attempt to `attempts`.
    * A conflict is final only after the other nodes were asked, since one may prove a higher generation.
    */
-  async #fetchCandidate<T>(
-    fetchProof: FetchProof<T>,
-    attempts: Verification[],
-    minGeneration: number,
-  ): Promise<Candidate<T>> {
+  async #fetchCandidate<T>(call: Call<T>, progress: Progress): Promise<Candidate<T>> {
+    const { attempts, sourceUrls, minGeneration, minimum } = progress;
     const candidates: Candidate<T>[] = [];
     const getGeneration = () => Math.max(minGeneration, this.#findHighestGeneration(attempts));
     const isCurrent = (attempt: Verification) => attempt.getGenerationNumber() >= getGeneration();
     const listFallbacks = () => candidates.filter(({ source }) => isCurrent(source));
+    const fetchProof = async (source: Verification) => {
+      const result = await call.fetchProof(source, minimum?.logSize);
+      const error = findOutdatedError(source, result, minimum);
+      if (error) throw error;
+      return result;
+    };
     const runAttempt = async (node: NodeClient) => {
+      if (!sourceUrls.has(node.url)) throw new ExcludedNodeError(`${node.url} is excluded`);
       const source = new Verification(node, this.#trusted, this.getTimeMs);
       const result = await fetchProof(source)
         .catch(async (error: unknown) => {
@@ -378,7 +506,7 @@ export class LightClient {
         .catch((error: unknown) => source.diagnoseFailure(error));
       attempts.push(source);
       // A preimage that arrives later can show that this node's generation is the highest.
-      if (result) candidates.push({ source, content: result.content });
+      if (result) candidates.push({ source, ...result });
       if (source.claimedEpoch !== undefined && !isExpiry(source.error) && !isCurrent(source))
         throw createGenerationError(source, getGeneration());
       if (!result) throw source.conflict ?? source.error;
@@ -387,6 +515,7 @@ export class LightClient {
     };
     const endsRetries = (error: unknown) =>
       error instanceof OutdatedCheckpointError ||
+      error instanceof ExcludedNodeError ||
       hasApiErrorCode(error, "not_found") ||
       attempts.some(({ conflict }) => conflict === error);
     // A short trusting period lowers the limit, so that a slow node can renew the trust in time.
@@ -396,9 +525,14 @@ export class LightClient {
     // Without any valid update, the only response is a `not_found`, which has no proof.
     const awaitsSilentNodes = () => listFallbacks().every(isFallbackTooOld);
     try {
-      return await this.client.runWithFailover(runAttempt, isFinal, endsRetries, awaitsSilentNodes);
+      return await this.client.runWithFailover(
+        runAttempt,
+        isExpiry,
+        endsRetries,
+        awaitsSilentNodes,
+      );
     } catch (error) {
-      if (isFinal(error)) throw error;
+      if (isExpiry(error)) throw error;
       await this.#sharePreimages(attempts);
       const [newest] = listFallbacks().sort(
         (first, second) => second.source.state.trusted_at_ms - first.source.state.trusted_at_ms,
@@ -417,33 +551,37 @@ export class LightClient {
       this.#conflict = findReplacement(records, conflicting.records) ?? conflicting.conflict;
       return this.#conflict;
     }
+    const lastAttempts = [...new Map(attempts.map((attempt) => [attempt.node, attempt])).values()];
+    const errors = lastAttempts.flatMap((attempt) =>
+      attempt.claimedEpoch === undefined || isCurrent(attempt)
+        ? (attempt.error ?? [])
+        : createGenerationError(attempt, generation),
+    );
     const hasLaterEpoch = getLatestEpoch(this.#trusted).epoch > 0;
-    const mayBeFork = hasVerificationCode(error, "invalid_signature", "wrong_predecessor");
+    const mayBeFork = errors.some((error) =>
+      hasVerificationCode(error, "invalid_signature", "wrong_predecessor"),
+    );
     if (mayBeFork && hasLaterEpoch && records.length === 0 && !this.#isHistoryComplete)
       return this.#createMissingHistoryError();
-    const origin = attempts.find((attempt) =>
-      error instanceof OutdatedCheckpointError
-        ? !attempt.error
-        : (attempt.conflict ?? attempt.error) === error,
-    );
-    if (origin?.claimedEpoch === undefined || isCurrent(origin)) return error;
-    return attempts.findLast(isCurrent)?.error ?? createGenerationError(origin, generation);
+    return new NoProofError(errors.length > 0 ? selectError(errors) : error);
   }
 
   /**
    * Completes the preimages of every history with those of the others, so that one node cannot lower
    * the state's generation by withholding one. Each node is also asked for that of the newest trusted
-   * handoff: at the client's first call, and before a conflict is decided.
+   * handoff: once for each handoff, and before a conflict or a claimed generation is decided.
    */
   async #sharePreimages(verifications: readonly Verification[], source?: Verification) {
     const hasConflict = verifications.some(({ conflict }) => conflict);
     const generation = this.#findHighestGeneration(verifications);
     const differs = verifications.some((other) => other.getGenerationNumber() < generation);
-    const isUnchecked =
-      !this.#hasRequestedPreimage &&
-      (source?.handoffs.length === 0 || source?.needsGeneration === true);
-    if (!hasConflict && !differs && !isUnchecked) return;
     const last = (source?.records ?? getRecords(this.#trusted)).at(-1);
+    const epoch = last && decodeRecord(last).epoch;
+    const isUnchecked =
+      source?.claimsGeneration === true ||
+      (this.#preimageEpoch !== epoch &&
+        (source?.handoffs.length === 0 || source?.needsGeneration === true));
+    if (!hasConflict && !differs && !isUnchecked) return;
     const proofs: Pick<Handoff, "generation_preimage">[] = verifications.flatMap(
       ({ records }) => records,
     );
@@ -453,7 +591,7 @@ export class LightClient {
         fetchPage(node, decodeRecord(last).epoch, 1).catch(() => []),
       );
       const handoffs = (await Promise.all(requests)).flat();
-      this.#hasRequestedPreimage ||= handoffs.length > 0;
+      if (handoffs.length > 0) this.#preimageEpoch = epoch;
       proofs.push(...handoffs);
     }
     const addPreimages = createPreimageAdder(
@@ -481,7 +619,8 @@ export class LightClient {
       try {
         return await fetchOlderHistory(node, this.#trusted, this.getTimeMs());
       } catch (error) {
-        if (error instanceof ApiError && error.retryable) retryableError = error;
+        if (error instanceof ApiError && error.retryable)
+          retryableError = discardRecoveryClaim(error);
         if (hasVerificationCode(error, "invalid_signature", "malformed"))
           this.#nodesWithInvalidHistory.add(node);
         return undefined;

@@ -3,7 +3,7 @@
 import type { NodeClient } from "./client.js";
 import { ApiError, VerificationError, hasApiErrorCode } from "./errors.js";
 import { findFork, getGenerationNumber } from "./forks.js";
-import { type Handoff, parseHandoff } from "./generation.js";
+import { type Generation, type Handoff, copyGeneration, parseHandoff } from "./generation.js";
 import { type Genesis, createTrustedState } from "./genesis.js";
 import {
   MAX_RECORD_COUNT,
@@ -15,9 +15,11 @@ import {
   prependHandoffs,
 } from "./history.js";
 import { type SignedMessage, decodeCheckpoint, decodeHandoffStatement } from "./statement.js";
+import { verifyThresholdSignature } from "./threshold.js";
 import {
   type HandoffRecord,
   type TrustedState,
+  areCheckpointsInConflict,
   describeEpoch,
   getLatestEpoch,
   getTrustedCheckpoint,
@@ -28,9 +30,10 @@ import {
 
 const PAGE_SIZE = 100;
 const HANDOFF_WAIT_MS = 1000;
+const MAX_GENERATION_COUNT = 1024;
 
 /** This module throws these codes only for proofs with valid signatures. */
-function isConflict(error: unknown): error is VerificationError {
+export function isConflict(error: unknown): error is VerificationError {
   return (
     error instanceof VerificationError &&
     ["conflicting_handoff", "conflicting_checkpoint", "conflicting_log"].includes(error.code)
@@ -38,7 +41,7 @@ function isConflict(error: unknown): error is VerificationError {
 }
 
 /** Reserves `not_found` for an absent entry or account. For `resource`, it becomes `stale`. */
-async function replaceNotFound<T>(
+export async function replaceNotFound<T>(
   node: NodeClient,
   resource: string,
   request: Promise<T>,
@@ -48,6 +51,25 @@ async function replaceNotFound<T>(
   } catch (error) {
     if (!hasApiErrorCode(error, "not_found")) throw error;
     throw new ApiError("stale", `${node.url} serves no ${resource}`, true);
+  }
+}
+
+/** No node can announce a recovery, so its `history_replaced` becomes `stale`. */
+export function discardRecoveryClaim<T>(error: T): T | ApiError {
+  if (!(error instanceof ApiError)) return error;
+  if (error.code !== "history_replaced") return Object.assign(error, { resumeFrom: undefined });
+  return new ApiError("stale", `no handoff proves the provider's claim: ${error.message}`, true);
+}
+
+/** Returns the unverified generations of the node's history, or none if the request fails. */
+export async function fetchGenerations(node: NodeClient): Promise<Generation[]> {
+  try {
+    const { generations } = await node.requestJson<{ generations: Generation[] }>(
+      "/v1/generations",
+    );
+    return generations.slice(0, MAX_GENERATION_COUNT).map(copyGeneration);
+  } catch {
+    return [];
   }
 }
 
@@ -130,6 +152,13 @@ export class Verification {
   claimedEpoch: number | undefined;
   /** Whether the call's result depends on the generation even without a conflict. */
   needsGeneration = false;
+  /** Whether the node's response names another generation than the request. */
+  claimsGeneration = false;
+  /** The node's checkpoint, once its signature is verified. Its key may be retired. */
+  checkpoint: SignedMessage | undefined;
+  /** Why the source of the call has not proved that its log extends that of `checkpoint`. */
+  sourceError: unknown;
+  #claimedCheckpoint: SignedMessage | undefined;
 
   constructor(
     readonly node: NodeClient,
@@ -151,7 +180,7 @@ export class Verification {
   async followHandoffs(checkpoint: SignedMessage, maxCount = Infinity): Promise<void> {
     const { node, trusted } = this;
     const { epoch } = decodeCheckpoint(checkpoint.message);
-    this.claimedEpoch = epoch;
+    [this.claimedEpoch, this.#claimedCheckpoint] = [epoch, checkpoint];
     if (epoch < trusted.current.epoch) {
       throw new ApiError(
         "stale",
@@ -197,6 +226,7 @@ export class Verification {
   async advanceToCheckpoint(checkpoint: SignedMessage): Promise<void> {
     await this.followHandoffs(checkpoint);
     this.state = verifyCheckpoint(this.state, checkpoint, this.getTimeMs());
+    this.checkpoint = checkpoint;
     // A node that lags changes nothing, and cannot prove anything about a longer log.
     if (this.state.checkpoint !== this.trusted.checkpoint)
       await checkLog(this.node, this.trusted, checkpoint);
@@ -214,13 +244,41 @@ export class Verification {
 
   /** Records `error`, and distinguishes a conflict from a lagging node and an invalid proof. */
   async diagnoseFailure(error: unknown): Promise<void> {
-    this.error = error;
+    this.error = discardRecoveryClaim(error);
     if (isConflict(error)) {
       this.conflict = error;
     } else if (error instanceof VerificationError || hasApiErrorCode(error, "stale")) {
       // A failed request or an invalid handoff proves no conflict, so `error` remains the cause.
       await this.#fetchFork().catch(() => undefined);
+      if (this.conflict === undefined) this.#compareRetiredCheckpoint();
     }
+  }
+
+  /** A forger can retire a key with one handoff, so that key's checkpoint still proves a conflict. */
+  #compareRetiredCheckpoint(): void {
+    const [signed, { trusted }] = [this.#claimedCheckpoint, this];
+    if (signed === undefined) return;
+    const checkpoint = decodeCheckpoint(signed.message);
+    const { epoch, height, timestamp_ms } = checkpoint;
+    if (epoch >= trusted.current.epoch) return;
+    const record = listTrustedRecords(trusted, this.getTimeMs()).find(
+      (record) => decodeRecord(record).epoch === epoch + 1,
+    );
+    if (record === undefined || timestamp_ms < (record.min_conflict_timestamp_ms ?? 0)) return;
+    try {
+      const signer = { chain_id: trusted.chain_id, epoch, group_key: record.signer_key };
+      verifyThresholdSignature(signer, signed);
+    } catch {
+      return;
+    }
+    this.checkpoint = signed;
+    this.records = this.records.filter((record) => decodeRecord(record).epoch <= epoch);
+    const known = getTrustedCheckpoint(trusted);
+    if (known === undefined || !areCheckpointsInConflict(known, checkpoint)) return;
+    this.conflict = new VerificationError(
+      "conflicting_checkpoint",
+      `the checkpoint of ${this.node.url} at height ${height} contradicts the one at height ${known.height}`,
+    );
   }
 
   async #fetchFork(): Promise<void> {

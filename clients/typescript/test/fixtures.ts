@@ -61,3 +61,44 @@ export function getItem<T>(items: Record<string, T> | T[], key: string | number)
 export const getHandoff = (name: string) => getItem(lightClientVectors.handoffs, name);
 export const getCheckpoint = (name: string) => getItem(lightClientVectors.checkpoints, name);
 export const getReceipt = (name: string) => getItem(lightClientVectors.receipts, name);
+
+export interface ProviderCase {
+  reason: string;
+  /** The history that the state has followed before the call. */
+  trusted?: string;
+  /** The field `history` names the responses to serve, and each other field replaces those of one route. */
+  providers: Record<string, string>[];
+  call: {
+    method: "update" | "balance" | "account_page" | "log_page";
+    from?: number;
+    min_providers?: number;
+  };
+  expected: Record<string, unknown>;
+}
+
+export const providerCases = JSON.parse(readVectorFile("provider_cases.json")) as ProviderCase[];
+
+export const providerVectors = JSON.parse(readVectorFile("provider_responses.json")) as {
+  state: TrustedState;
+  account: Hex;
+  responses: Record<string, { status: number; body: object }>;
+};
+
+export function findProviderResponse(provider: Record<string, string>, url: URL) {
+  const getNumber = (name: string) => Number(url.searchParams.get(name));
+  const routes: Record<string, [route: string, key: string]> = {
+    receipts: ["page", `page/${getNumber("from")}`],
+    proof: [url.search ? "balance_from" : "balance", "balance"],
+    "consistency-proof": [
+      "consistency",
+      `consistency/${getNumber("old_size")}/${getNumber("new_size")}`,
+    ],
+  };
+  const segment = url.pathname.split("/").at(-1) ?? "";
+  const [route, key] = routes[segment] ?? [segment, segment];
+  const { responses } = providerVectors;
+  const name = provider[route] ?? `${getItem(provider, "history")}/${key}`;
+  const { status, body } = responses[name] ?? getItem(responses, "error/history_unavailable");
+  if (!("handoffs" in body)) return { status, body };
+  return { status, body: { handoffs: (body.handoffs as unknown[]).slice(getNumber("from") - 1) } };
+}

@@ -34,7 +34,7 @@ interface History {
   checkpoint: SignedMessage;
   /** The server delays its checkpoint by this time. */
   delayMs?: number;
-  /** The generation of its pages, which are empty. */
+  /** The generation of its accounts' pages, which are empty. */
   pageGeneration?: number;
 }
 
@@ -54,7 +54,7 @@ function findResponse(history: History, { pathname, searchParams }: URL): unknow
   if (pathname === "/v1/handoffs")
     return { handoffs: handoffs.slice(Number(searchParams.get("from")) - 1) };
   const { log_size, log_root } = decodeCheckpoint(checkpoint.message);
-  if (pathname === "/v1/receipts") {
+  if (pathname.endsWith("/receipts")) {
     const next_position = Number(searchParams.get("from"));
     return { leaves: [], proof: [log_root], checkpoint, next_position, generation };
   }
@@ -254,33 +254,35 @@ test("minProviders waits for a slow node, and counts only nodes that agree", asy
 });
 
 test("a page can neither invent a generation nor hide that its cursor is replaced", async (context) => {
-  // The recovery has replaced the log from position 5.
-  for (const [history, position, generation, pageGeneration, isValid] of [
-    [discarded, 1, 0, 0, true],
-    [discarded, 1, 0, 99, false],
-    [discarded, 1, 10, 0, false],
-    [recovered, 5, 0, 10, true],
-    [recovered, 6, 10, 10, true],
-    [recovered, 6, 0, 10, false],
-    [recovered, 6, 0, 0, false],
-    [recovered, 6, 10, 99, false],
+  const account = "11".repeat(32);
+  const replaced = { code: "history_replaced", resumeFrom: { position: 5, generation: 10 } };
+  const stale = { code: "stale" };
+  for (const [history, position, generation, pageGeneration, expectedError] of [
+    [discarded, 1, 0, 0, undefined],
+    [discarded, 1, 0, 99, stale],
+    [discarded, 1, 10, 0, stale],
+    [recovered, 5, 0, 10, undefined],
+    [recovered, 5, 0, 0, stale],
+    [recovered, 6, 10, 10, undefined],
+    [recovered, 6, 0, 10, replaced],
+    [recovered, 6, 0, 0, replaced],
+    [recovered, 6, 10, 99, stale],
   ] as const) {
     const light = await startClient(context, initialState, [{ ...history, pageGeneration }]);
-    const result = light.fetchEntries(undefined, { position, generation });
-    if (isValid) assert.equal((await result).generation, pageGeneration);
-    else await assert.rejects(result, { code: "stale" });
+    const result = light.fetchEntries(account, { position, generation });
+    if (expectedError) await assert.rejects(result, expectedError);
+    else assert.equal((await result).generation, pageGeneration);
   }
   const histories = [99, 10].map((pageGeneration) => ({ ...recovered, pageGeneration }));
   const stateWithoutPreimage = await followHistory(context, withholdPreimages(recovered));
   for (const state of [initialState, stateWithoutPreimage]) {
     const light = await startClient(context, state, histories);
-    const page = await light.fetchEntries(undefined, { position: 0, generation: 0 });
+    const page = await light.fetchEntries(account, { position: 0, generation: 0 });
     assert.equal(page.generation, 10);
   }
   const withholding = { ...withholdPreimages(recovered), pageGeneration: 0 };
   for (const state of [initialState, stateWithoutPreimage]) {
     const light = await startClient(context, state, [withholding, recovered]);
-    const result = light.fetchEntries(undefined, { position: 6, generation: 0 });
-    await assert.rejects(result, { code: "stale" });
+    await assert.rejects(light.fetchEntries(account, { position: 6, generation: 0 }), replaced);
   }
 });

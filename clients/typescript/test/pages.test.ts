@@ -63,7 +63,7 @@ test("only successful transfers from other accounts are deposits", () => {
   assert.deepEqual(listDeposits(entries, account.toUpperCase()), [expected]);
 });
 
-test("the light client skips a node with an invalid page, and reports a replaced cursor", async (context) => {
+test("the light client skips a node with an invalid page, and believes no claim of a recovery", async (context) => {
   const resume_from = { position: 3, generation: 8 };
   const startProvider = (page: ReceiptPage) =>
     startServer(context, ({ pathname, searchParams }): Reply => {
@@ -76,11 +76,13 @@ test("the light client skips a node with an invalid page, and reports a replaced
     await startServer(context, () => "disconnect"),
     await startProvider(wholeLog),
   ];
-  const light = new LightClient(initial_state, createClient(urls), () => now_ms);
+  const client = createClient(urls, { retryTimeoutMs: 0 });
+  const light = new LightClient(initial_state, client, () => now_ms);
   const page = await light.fetchEntries(undefined, { position: 0, generation: 0 });
   assert.equal(page.entries.length, wholeLog.leaves.length);
   await assert.rejects(light.fetchEntries(undefined, getNextCursor(page)), {
-    resumeFrom: resume_from,
+    retryable: true,
+    resumeFrom: undefined,
   });
 });
 

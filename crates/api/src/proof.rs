@@ -5,8 +5,8 @@
 
 use handoff_crypto::ThresholdSignature;
 use handoff_types::{
-    Checkpoint, DecodeError, Domain, Epoch, GenerationPreimage, GroupKey, Hash, Height, Receipt,
-    SignedCheckpoint, SignedHandoff, decode, encode,
+    Checkpoint, DecodeError, Domain, Epoch, Generation, GenerationPreimage, GroupKey, Hash, Height,
+    Receipt, SignedCheckpoint, SignedHandoff, decode, encode,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -153,6 +153,12 @@ impl ReceiptInfo {
         let receipt = Receipt { entry, proof: self.proof.clone(), checkpoint };
         require_consistency(&Self { prefix: None, ..self.clone() }, receipt)
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GenerationList {
+    /// They are ordered by `number`, and each is the parent of the next.
+    pub generations: Vec<Generation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

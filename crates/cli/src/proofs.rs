@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use handoff_client::api::{ErrorCode, Handoff, HandoffPage, MAX_PAGE_SIZE, ReceiptInfo};
-use handoff_client::verifier::{Evidence, HandoffHistory, TrustedState, VerifyError};
+use handoff_client::api::{Cursor, ErrorCode, Handoff, HandoffPage, MAX_PAGE_SIZE, ReceiptInfo};
+use handoff_client::verifier::{Evidence, HandoffHistory, Replacement, TrustedState, VerifyError};
 use handoff_client::{
     AuditError, AuditedEpoch, ClientError, LightClient, LightClientError, NodeClient, PageReader,
-    UncomparedProvider, audit_chain, audit_to_epoch, get_unix_time_ms,
+    UncomparedProvider, audit_chain, audit_to_epoch, find_cursor_error, get_unix_time_ms,
 };
 use handoff_node::files::{self, FileError, WriteMode};
 use handoff_types::{Epoch, Hash, Position, SignedCheckpoint};
@@ -17,12 +17,15 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::checkpoint_wait::{CHECKPOINT_TIMEOUT, RETRY_INTERVAL};
-use crate::exit::Exit;
+use crate::exit::{Exit, find_replacement};
 use crate::light_client::{Providers, report_uncompared};
 use crate::nodes::Nodes;
 use crate::output::{Output, print_progress};
 use crate::receipt_links::is_linkable;
 use crate::state_file::StateFile;
+
+/// The limit is about 150 MB, and 22 years of epochs of the default duration.
+const MAX_HANDOFF_COUNT: u64 = 100_000;
 
 /// The response of `GET /v1/receipts/{position}`, optionally with handoffs.
 #[derive(Serialize)]
@@ -44,22 +47,36 @@ impl ReceiptFile {
         Ok(Self { receipt, handoffs: files::read_json::<Handoffs>(path)?.handoffs })
     }
 
-    /// Adds the handoffs from `from_epoch` to the epoch of the receipt's checkpoint.
+    /// Adds the handoffs from `from_epoch` to the epoch of the receipt's checkpoint. No signature is
+    /// verified, so only [`MAX_HANDOFF_COUNT`] ends a false chain.
     pub async fn fetch_handoffs(
         receipt: ReceiptInfo,
         from_epoch: Epoch,
         node: &NodeClient,
     ) -> Result<Self, ClientError> {
-        let (mut handoffs, mut from) = (Vec::new(), from_epoch.max(Epoch(1)));
-        let mut reader = PageReader::new(node);
-        while let Some(remaining) = receipt.checkpoint.epoch.0.checked_sub(from.0) {
+        let describe_invalid =
+            |cause| ClientError::InvalidResponse { url: node.get_url().into(), status: 200, cause };
+        let decoded = receipt.decode().map_err(|error| describe_invalid(error.to_string()))?;
+        let (mut from, last) = (from_epoch.max(Epoch(1)), decoded.checkpoint.checkpoint.epoch);
+        if last.0.saturating_sub(from.0) >= MAX_HANDOFF_COUNT {
+            return Err(describe_invalid(format!(
+                "the checkpoint has epoch {last}, but a receipt file has at most \
+                 {MAX_HANDOFF_COUNT} handoffs: pass a --from-epoch above {from}"
+            )));
+        }
+        let (mut handoffs, mut reader) = (Vec::new(), PageReader::new(node));
+        while let Some(remaining) = last.0.checked_sub(from.0) {
             let limit = remaining.min(MAX_PAGE_SIZE as u64 - 1) as usize + 1;
-            let page = reader.get_handoffs(from, limit, Duration::from_secs(1)).await?.handoffs;
-            if page.is_empty() {
-                break;
+            let mut page = reader.get_handoffs(from, limit, Duration::from_secs(1)).await?;
+            page.handoffs.truncate(limit);
+            let decoded = page.decode().map_err(|error| describe_invalid(error.to_string()))?;
+            let epochs = decoded.iter().map(|handoff| handoff.statement.epoch.0);
+            if decoded.is_empty() || !epochs.eq((from.0..).take(decoded.len())) {
+                let cause = format!("expected consecutive handoffs from epoch {from}");
+                return Err(describe_invalid(cause));
             }
-            from.0 += page.len() as u64;
-            handoffs.extend(page);
+            from.0 += decoded.len() as u64;
+            handoffs.extend(page.handoffs);
         }
         Ok(Self { receipt, handoffs })
     }
@@ -160,12 +177,28 @@ pub struct TrustSource {
 
 impl TrustSource {
     pub fn load_state(&self) -> Result<TrustedState> {
+        if let Some(path) = &self.state {
+            StateFile::new(path)?.check_evidence()?;
+        }
+        self.read_state()
+    }
+
+    fn read_state(&self) -> Result<TrustedState> {
         match &self.state {
-            Some(path) => {
-                StateFile::new(path)?.check_evidence()?;
-                Ok(files::read_json(path)?)
-            }
+            Some(path) => Ok(files::read_json(path)?),
             None => trust_genesis(&self.genesis.clone().unwrap_or_default()),
+        }
+    }
+
+    /// Replaces `error` by one with `resume_from`, if it is a recovery that has also replaced entries
+    /// below `cursor`. An earlier process may have recorded that recovery.
+    pub fn add_resume_cursor(&self, error: anyhow::Error, cursor: Cursor) -> anyhow::Error {
+        let Some(replacement) = find_replacement(&error) else { return error };
+        match self.read_state().and_then(|state| self.load_history(&state)) {
+            Ok(history) => {
+                find_cursor_error(cursor, &history, replacement).map_or(error, Into::into)
+            }
+            Err(cause) => cause.context(error),
         }
     }
 
@@ -211,7 +244,41 @@ pub struct Verify {
     trust: TrustSource,
 }
 
+/// Returns `history` followed by the handoffs of `page` that `state` has verified. The verifier skips
+/// a repeated epoch, so only the first handoff of each counts.
+fn extend_history(
+    state: &TrustedState,
+    history: &HandoffHistory,
+    page: &HandoffPage,
+) -> HandoffHistory {
+    let (mut later, mut epoch) = (page.decode().unwrap_or_default(), state.get_latest().epoch);
+    later.retain(|handoff| {
+        let is_new = handoff.statement.epoch > epoch;
+        epoch = epoch.max(handoff.statement.epoch);
+        is_new
+    });
+    let mut extended = history.clone();
+    extended.append_handoffs(state, &later);
+    extended.add_preimages(&page.list_preimages());
+    extended
+}
+
 impl Verify {
+    /// Returns a recovery that the verified `page` proves, and that may have replaced entries of the
+    /// log of `state`. Only a consistency proof can show that the state is of the recovered history.
+    fn find_possible_replacement(
+        state: &TrustedState,
+        mut history: HandoffHistory,
+        page: &HandoffPage,
+    ) -> Option<Replacement> {
+        let trusted = &state.checkpoint.as_ref()?.checkpoint;
+        history.add_preimages(&page.list_preimages());
+        let extended = extend_history(state, &history, page);
+        let is_later = extended.find_newest_generation()?.first_trusted_epoch > trusted.epoch;
+        let replacement = history.find_replacement(&extended)?;
+        (is_later && replacement.log_size < trusted.log_size).then_some(replacement)
+    }
+
     /// Returns the conflict that must stop the users of `state`, which has refused a receipt file
     /// with `error`. That file has `page` and `checkpoint`.
     fn find_conflict(
@@ -226,12 +293,7 @@ impl Verify {
         // The verifier returns this error only for valid signatures.
         if let VerifyError::ConflictingCheckpoint { .. } = error {
             let evidence = Evidence::from_checkpoints(state.checkpoint.as_ref()?, checkpoint)?;
-            let mut other = history.clone();
-            let mut later = handoffs;
-            later.retain(|handoff| handoff.statement.epoch > state.get_latest().epoch);
-            other.append_handoffs(state, &later);
-            other.add_preimages(&preimages);
-            return Some(match history.find_replacement(&other) {
+            return Some(match history.find_replacement(&extend_history(state, &history, page)) {
                 Some(replacement) => LightClientError::HistoryReplaced { replacement, evidence },
                 None => LightClientError::Conflict(evidence),
             });
@@ -262,12 +324,18 @@ impl Verify {
             .and_then(|state| state.verify_receipt(&decoded, now_ms));
         if let (Err(error), Some(file)) = (&verification, &file)
             && let Some(conflict) =
-                Self::find_conflict(&state, history, &page, &decoded.checkpoint, error)
+                Self::find_conflict(&state, history.clone(), &page, &decoded.checkpoint, error)
         {
             file.record_conflict(&conflict);
             return Err(conflict.into());
         }
-        let state = verification?;
+        let verified_state = verification?;
+        if let Some(file) = &file
+            && let Some(replacement) = Self::find_possible_replacement(&state, history, &page)
+        {
+            return Err(file.record_possible_replacement(replacement));
+        }
+        let state = verified_state;
         // The id is not in the leaf. `decode` derived it from the chain id that was just verified.
         let mut result = json!(receipt.entry);
         result["verified_with_epoch"] = json!(receipt.checkpoint.epoch);

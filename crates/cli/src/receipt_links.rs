@@ -1,5 +1,6 @@
 //! Renewing a saved receipt, also after every node has pruned its entry.
 
+use std::cell::Cell;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -68,20 +69,26 @@ impl LinkReceipt {
                 get_link_size(saved.entry.position)
             ));
         }
+        // Each node is asked once, unless it is silent.
+        let mismatch_count = Cell::new(0);
         let fetch_file = async |node: &NodeClient| {
-            let Some(receipt) = fetch_link(node, &saved).await? else { return Ok(None) };
-            ReceiptFile::fetch_handoffs((&receipt).into(), self.from_epoch, node).await.map(Some)
+            let Some(receipt) = fetch_link(node, &saved).await? else {
+                mismatch_count.set(mismatch_count.get() + 1);
+                let (url, cause) =
+                    (node.get_url().into(), "its log does not match the receipt".into());
+                return Err(ClientError::InvalidResponse { url, status: 200, cause });
+            };
+            ReceiptFile::fetch_handoffs((&receipt).into(), self.from_epoch, node).await
         };
-        let get_height =
-            |file: &Option<ReceiptFile>| file.as_ref().map(|file| file.receipt.checkpoint.height);
-        let file = self.nodes.select_chain()?.query_ready_node(fetch_file, get_height).await?;
-        let describe_mismatch = || {
-            Exit::VerificationFailed.create_error(format!(
-                "the node's log does not match the receipt of position {}: the file is altered, a \
-                 recovery has replaced that part of the log, or the node's response is false",
-                saved.entry.position
-            ))
-        };
-        file.ok_or_else(describe_mismatch)?.write(&self.output, output)
+        let nodes = self.nodes.select_chain()?;
+        match nodes.query_ready_node(fetch_file, |file| file.receipt.checkpoint.height).await {
+            Err(_) if mismatch_count.get() == nodes.0.len() => Err(Exit::VerificationFailed
+                .create_error(format!(
+                    "each node's log does not match the receipt of position {}: the file is altered, a \
+                     recovery has replaced that part of the log, or the responses are false",
+                    saved.entry.position
+                ))),
+            result => result?.write(&self.output, output),
+        }
     }
 }

@@ -6,7 +6,7 @@
 //! | `prefixes.json` | The [`ProvenPrefixes`]. It is a cache: without it, the proofs are requested again |
 //! | `evidence.json` | A conflict. No command uses the state while it exists |
 //! | `replaced.json` | The [`Replacement`], if that conflict results from a recovery. It has the same effect |
-//! | `unanchored` | No provider has served the state's history, so `verify` must not trust the state |
+//! | `unanchored` | No provider has served the state's history, or a receipt file has proved this [`Replacement`] without a conflict. So `verify` must not trust the state before its next update |
 //! | `lock` | A process locks it to replace the state that it started from, so the state never regresses |
 
 use std::fs::{File, TryLockError};
@@ -38,6 +38,11 @@ pub fn lock_file(file: &File, path: &Path) -> Result<(), FileError> {
         }
     }
     .map_err(|error| FileError::new(path, error))
+}
+
+fn create_unconfirmed_error(replacement: Replacement) -> anyhow::Error {
+    anyhow::Error::new(replacement)
+        .context("unless `handoff light-client` can update the state to the recovered history")
 }
 
 pub struct StateFile<'a> {
@@ -110,12 +115,26 @@ impl<'a> StateFile<'a> {
         files::write_json(&path, &(), WriteMode::Replace)
     }
 
-    /// Fails if [`StateFile::mark_unanchored`] is in effect.
-    pub fn check_anchor(&self, state: &TrustedState) -> Result<()> {
-        if self.target_path.with_added_extension(UNANCHORED_EXTENSION).try_exists()? {
-            return Err(LightClientError::MissingHistory { epoch: state.get_latest().epoch }.into());
+    /// Like [`StateFile::mark_unanchored`], for a recovery that may have replaced the state's log.
+    /// Returns the error of [`StateFile::check_anchor`].
+    pub fn record_possible_replacement(&self, replacement: Replacement) -> anyhow::Error {
+        let path = self.target_path.with_added_extension(UNANCHORED_EXTENSION);
+        if let Err(cause) = files::write_json(&path, &replacement, WriteMode::Replace) {
+            print_progress(format_args!("the recovery was not saved: {cause}"));
         }
-        Ok(())
+        create_unconfirmed_error(replacement)
+    }
+
+    /// Fails if [`StateFile::mark_unanchored`] or [`StateFile::record_possible_replacement`] is in effect.
+    pub fn check_anchor(&self, state: &TrustedState) -> Result<()> {
+        let path = self.target_path.with_added_extension(UNANCHORED_EXTENSION);
+        if !path.try_exists()? {
+            return Ok(());
+        }
+        Err(match files::read_json(&path) {
+            Ok(replacement) => create_unconfirmed_error(replacement),
+            Err(_) => LightClientError::MissingHistory { epoch: state.get_latest().epoch }.into(),
+        })
     }
 
     pub fn read_history(&self) -> Result<HandoffHistory> {

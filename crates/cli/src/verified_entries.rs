@@ -98,6 +98,7 @@ impl VerifyEntries {
                 }
             }
         };
-        self.trust.run_light_client(&self.providers, print_pages).await?.0
+        let result = self.trust.run_light_client(&self.providers, print_pages).await;
+        result.map_err(|error| self.trust.add_resume_cursor(error, self.start.get_cursor()))?.0
     }
 }

@@ -25,7 +25,7 @@ pub use handoff_api as api;
 pub use handoff_verifier as verifier;
 pub use light::{
     Deposit, LightClient, LightClientError, PageReader, ProvenPrefixes, UncomparedProvider,
-    VerifiedPage, VerifiedValue,
+    VerifiedPage, VerifiedValue, find_cursor_error,
 };
 pub use node::{NodeClient, Protocol};
 pub use signing::{DEFAULT_EXPIRY, build_body, get_unix_time_ms, sign_action};

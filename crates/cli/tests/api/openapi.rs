@@ -25,7 +25,7 @@ async fn every_operation_matches_its_description() -> Result<()> {
     cluster.wait_for_epoch(Epoch(1)).await?;
     let document = cluster.send_request("GET /openapi.json", b"").await?.parse_json()?;
     let paths = document["paths"].as_object().context("the document has paths")?;
-    assert_eq!(paths.len(), 31);
+    assert_eq!(paths.len(), 32);
     // Generators drop an inline `allOf`, and read `int32` as signed.
     for keyword in ["allOf", "int32"] {
         assert!(!document.to_string().contains(keyword), "the document contains {keyword}");

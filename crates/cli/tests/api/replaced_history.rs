@@ -77,6 +77,14 @@ async fn light_clients_order_a_recovered_and_a_discarded_history() -> Result<()>
         let actual = [&error["code"], &error["generation"], &error["log_size"]];
         assert_eq!(actual, [&json!("history_replaced"), generation, &plan["log_size"]]);
     }
+    // A cursor in the discarded part gets `resume_from` also after the state has recorded the recovery.
+    let log_size = plan["log_size"].as_u64().context("the plan has no log_size")?;
+    let resume_from = json!({ "position": log_size, "generation": generation });
+    for (from, expected) in [(log_size, json!(null)), (log_size + 1, resume_from)] {
+        let arguments =
+            format!("verify-entries {account} --state followed.json --from {from} --node {url}");
+        assert_eq!(run_command(root, &arguments, 9).await?["error"]["resume_from"], expected);
+    }
     let hash = audited["statement_hash"].as_str().unwrap_or_default();
     run_command(root, &format!("{} --trusted-hash {hash}", format_update("new.json", &urls)), 0)
         .await?;
@@ -98,9 +106,17 @@ async fn a_state_whose_history_no_provider_serves_verifies_no_receipt() -> Resul
 
     // The state cannot verify this checkpoint, as it cannot verify one of a recovered chain.
     let state: TrustedState = serde_json::from_slice(&std::fs::read(root.join("state.json"))?)?;
-    let mut forged = state.checkpoint.context("the state has no checkpoint")?;
+    let mut forged = state.checkpoint.clone().context("the state has no checkpoint")?;
     forged.checkpoint.block_hash = Hash::default();
-    let routes = vec![("/v1/checkpoint", serde_json::to_string(&CheckpointInfo::from(&forged))?)];
+    let mut routes =
+        vec![("/v1/checkpoint", serde_json::to_string(&CheckpointInfo::from(&forged))?)];
+    let arguments = format_update("state.json", &start_static_routes(routes.clone()).await?);
+    assert_failure(root, &arguments, 7, "is invalid").await?;
+    run_command(root, "verify receipt.json --state state.json", 0).await?;
+
+    // This provider also has no handoff to the state's epoch.
+    let path = format!("/v1/handoffs?from={}&limit=1&wait_ms=0", state.get_latest().epoch);
+    routes.push((path.leak(), json!({ "handoffs": [] }).to_string()));
     let arguments = format_update("state.json", &start_static_routes(routes).await?);
     for arguments in [&arguments, "verify receipt.json --state state.json"] {
         assert_failure(root, arguments, 7, "lacks the handoffs").await?;

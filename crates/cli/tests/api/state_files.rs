@@ -4,12 +4,13 @@ use std::io::Write;
 use std::process::Stdio;
 
 use anyhow::{Context, Result};
-use handoff_client::api::{CheckpointInfo, ConsistencyProof, ReceiptInfo};
+use handoff_client::api::{CheckpointInfo, ConsistencyProof, Handoff, ReceiptInfo};
 use handoff_client::get_unix_time_ms;
 use handoff_client::verifier::{Evidence, HandoffHistory, TrustedState};
 use handoff_ledger::testing::{TestChain, build_parameters, build_transfer};
 use handoff_node::files::read_json;
 use handoff_types::{Checkpoint, Epoch, Height, Receipt, merkle};
+use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::timeout;
 
@@ -120,6 +121,104 @@ async fn verify_records_a_conflict_with_the_checkpoint_of_its_state() -> Result<
     }
     let evidence: Evidence = read_json(&path.join("state.json.evidence.json"))?;
     Ok(evidence.verify(&state, &[])?)
+}
+
+/// Returns the receipt file of position 1, in a log of 2 or 3 entries.
+fn build_receipt_file(chain: &TestChain) -> (Receipt, Value) {
+    let entries = Vec::from_iter(chain.history.iter().flat_map(|(_, block)| block.entries.iter()));
+    let siblings = entries.iter().step_by(2).map(|entry| entry.compute_leaf_hash());
+    let checkpoint = chain.sign_checkpoint(chain.ledger.compute_checkpoint());
+    let receipt = Receipt { entry: entries[1].clone(), proof: siblings.collect(), checkpoint };
+    let lineage = chain.ledger.get_view().lineage.clone();
+    let handoffs = chain.ledger.iter_epoch_summaries(Epoch(1)).filter_map(|summary| {
+        let generation_preimage = summary.find_preimage(&lineage);
+        Some(Handoff { generation_preimage, ..summary.handoff.as_ref()?.into() })
+    });
+    let mut file = json!(ReceiptInfo::from(&receipt));
+    file["handoffs"] = json!(Vec::from_iter(handoffs));
+    (receipt, file)
+}
+
+/// Returns a chain with one entry, and its genesis state.
+fn start_chain(now_ms: u64) -> Result<(TestChain, TrustedState)> {
+    let mut chain = TestChain::new(4, build_parameters());
+    chain.time_ms = now_ms;
+    chain.commit_action(0, build_transfer(1, 1));
+    let state =
+        TrustedState { trusted_at_ms: now_ms, ..TrustedState::from_genesis(&chain.genesis)? };
+    Ok((chain, state))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_refuses_a_state_whose_log_a_recovery_in_the_receipt_file_has_replaced() -> Result<()>
+{
+    let (directory, now_ms) = (tempfile::tempdir()?, get_unix_time_ms());
+    let ((mut lost, state), (mut recovered, _)) = (start_chain(now_ms)?, start_chain(now_ms)?);
+    let common_checkpoint = lost.sign_checkpoint(lost.ledger.compute_checkpoint());
+    lost.commit_action(0, build_transfer(1, 2));
+    recovered.commit_generation(10);
+    while recovered.ledger.get_view().get_epoch()
+        < recovered.ledger.get_view().lineage.get_first_trusted_epoch()
+    {
+        recovered.finish_epoch();
+    }
+    for amount in [3, 4] {
+        recovered.commit_action(0, build_transfer(1, amount));
+    }
+    let (lost_receipt, lost_file) = build_receipt_file(&lost);
+    for (name, value) in [
+        ("lost.json", lost_file),
+        ("recovered.json", build_receipt_file(&recovered).1),
+        ("common_state.json", json!(state.verify_checkpoint(&common_checkpoint, now_ms)?)),
+        ("lost_state.json", json!(state.verify_receipt(&lost_receipt, now_ms)?)),
+    ] {
+        std::fs::write(directory.path().join(name), value.to_string())?;
+    }
+    for (arguments, expected_code) in [
+        ("verify recovered.json --state common_state.json", 0),
+        ("verify lost.json --state lost_state.json", 0),
+        ("verify recovered.json --state lost_state.json", 9),
+        ("verify lost.json --state lost_state.json", 9),
+    ] {
+        run_command(directory.path(), arguments, expected_code).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn receipt_commands_leave_a_node_with_false_handoffs_or_another_entry() -> Result<()> {
+    let (directory, now_ms) = (tempfile::tempdir()?, get_unix_time_ms());
+    let ((mut chain, _), (mut other, _)) = (start_chain(now_ms)?, start_chain(now_ms)?);
+    chain.commit_action(0, build_transfer(1, 2));
+    other.commit_action(0, build_transfer(1, 3));
+    (0..2).for_each(|_| chain.finish_epoch());
+    let (mut endless_receipt, file) = build_receipt_file(&chain);
+    endless_receipt.checkpoint.checkpoint.epoch = Epoch(1 << 50);
+    let start_node = async |receipt: &Value, handoffs: &Value| {
+        let page = json!({ "handoffs": handoffs }).to_string();
+        start_static_routes(vec![
+            ("/health/ready", "null".into()),
+            ("/v1/receipts/1", receipt.to_string()),
+            ("/v1/handoffs?from=1&limit=2&wait_ms=1000", page),
+        ])
+        .await
+    };
+    let (handoffs, first) = (&file["handoffs"], &file["handoffs"][0]);
+    let honest_url = start_node(&file, handoffs).await?;
+    let options = format!("--genesis-hash {} --output", chain.genesis.compute_hash());
+    let repeating_url = start_node(&file, &json!([first, first])).await?;
+    let other_url = start_node(&build_receipt_file(&other).1, handoffs).await?;
+    for (command, url, name) in [
+        ("receipt 1", repeating_url, "saved.json"),
+        ("link-receipt saved.json", other_url, "linked.json"),
+    ] {
+        let arguments = format!("{command} --node {url},{honest_url} {options} {name}");
+        run_command(directory.path(), &arguments, 0).await?;
+        assert_eq!(read_json::<Value>(&directory.path().join(name))?, file);
+    }
+    let url = start_node(&json!(ReceiptInfo::from(&endless_receipt)), handoffs).await?;
+    let arguments = format!("receipt 1 --node {url} {options} endless.json");
+    assert_failure(directory.path(), &arguments, 4, "at most 100000 handoffs").await
 }
 
 #[tokio::test(flavor = "multi_thread")]

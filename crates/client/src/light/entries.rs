@@ -3,14 +3,14 @@
 //! One provider supplies a page. Its entries are returned only if they lie within the trusted log, which
 //! all providers were compared with. So a backlog costs one comparison, and not one for each page.
 //!
-//! A provider is skipped if its page names another generation than the handoffs, or serves a cursor
-//! that the newest recovery has replaced. Until a recovered chain has reached its
+//! A provider is skipped if its page names another generation than the handoffs, or is an empty page of
+//! the whole log although the trusted log has more entries. Until a recovered chain has reached its
 //! `first_trusted_epoch`, a call fails with `stale`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use handoff_api::{Cursor, Entry, MAX_RECEIPT_PAGE_SIZE, OutcomeKind, ReceiptPage};
+use handoff_api::{Cursor, Entry, ErrorCode, MAX_RECEIPT_PAGE_SIZE, OutcomeKind, ReceiptPage};
 use handoff_types::{
     AccountId, Action, Amount, Position, ProvedPage, SignedCheckpoint, TransactionId,
 };
@@ -18,6 +18,7 @@ use handoff_verifier::{PageRequest, TrustedState, VerifyError};
 use serde::Serialize;
 
 use super::LightClient;
+use super::cursors::find_cursor_error;
 use super::error::{LightClientError, Result, create_stale_error, select_error};
 use super::pages::fetch_checkpoint;
 use super::update::Proof;
@@ -75,72 +76,75 @@ impl LightClient {
     /// Returns up to 5,000 verified entries from `cursor` on, after waiting up to `wait` for the first.
     /// They are those that `account` sent or received, or all entries without one.
     ///
-    /// A provider can omit an account's entries, which [`LightClient::fetch_balance`] exposes. After a
-    /// recovery has replaced entries below `cursor`, the error has [`LightClientError::get_resume_cursor`].
+    /// The providers compare an account's page, so only all of those that are compared can omit an
+    /// entry. After a recovery has replaced entries below `cursor`, the error has
+    /// [`LightClientError::get_resume_cursor`].
     pub async fn fetch_entries(
         &mut self,
         account: Option<AccountId>,
         cursor: Cursor,
         wait: Duration,
     ) -> Result<VerifiedPage> {
-        self.check_conflict()?;
+        let result = async {
+            self.check_conflict()?;
+            self.uncompared_providers.truncate(self.uncompared_checkpoint_count);
+            let mut candidate = self.find_valid_page(account, cursor, wait).await?;
+            if let Some(account) = account {
+                candidate = self.confirm_page(candidate, account, cursor).await?;
+            }
+            let (provider, page) = candidate;
+            // The comparison of the pages may have updated the state.
+            self.check_cursor(cursor).await?;
+            self.page_provider_url = provider.get_url().into();
+            Ok(page)
+        };
+        result.await.map_err(|error: LightClientError| {
+            let find_error = |replacement| find_cursor_error(cursor, &self.history, replacement);
+            error.get_replacement().and_then(find_error).unwrap_or(error)
+        })
+    }
+
+    /// Asks one provider after the other.
+    async fn find_valid_page(
+        &mut self,
+        account: Option<AccountId>,
+        cursor: Cursor,
+        wait: Duration,
+    ) -> Result<(NodeClient, VerifiedPage)> {
         let link_provider = |provider: &NodeClient| provider.with_alternatives(&self.providers);
         let mut providers = VecDeque::from_iter(self.providers.iter().map(link_provider));
         let is_preferred = |provider: &NodeClient| provider.get_url() == self.page_provider_url;
         providers.rotate_left(providers.iter().position(is_preferred).unwrap_or(0));
-        let request = PageRequest { from: cursor.position, account };
-        let (mut errors, mut is_updated) = (Vec::new(), false);
+        let (mut errors, mut repeated_urls) = (Vec::new(), BTreeSet::<String>::new());
         while let Some(provider) = providers.pop_front() {
             let response = provider.get_receipt_page(account, cursor, MAX_RECEIPT_PAGE_SIZE, wait);
-            let response = match response.await {
-                Ok(response) => response,
+            let result = match response.await {
+                Ok(response) => self.verify_page(&provider, response, account, cursor).await?,
                 // A silent provider is asked again last, with the full timeout.
                 Err(ClientError::Silent { .. }) => {
                     providers.push_back(provider.with_alternatives(&[]));
                     continue;
                 }
-                // Only a node of the discarded history could serve this cursor.
-                Err(error) if error.get_resume_cursor().is_some() => return Err(error.into()),
                 Err(error) => {
-                    errors.push(error.into());
+                    errors.push(self.verify_refusal(&provider, cursor, error).await?);
                     continue;
                 }
             };
-            let is_update_due = !self.is_compared
-                || response.leaves.is_empty()
-                || response.generation != cursor.generation
-                || response.next_position.0 > self.get_trusted_log_size();
-            if is_update_due {
-                self.update_state().await?;
-            }
-            let is_first_update = is_update_due && !std::mem::replace(&mut is_updated, true);
-            let result = self.verify_response(&provider, response, request).await?;
-            let check_page = |page: VerifiedPage| {
-                let result = self.check_generation(cursor, page.next_cursor.generation);
-                result.map(|()| page).map_err(|cause| create_stale_error(&provider, cause))
+            let error = match result {
+                Ok(page) => return Ok((provider, page)),
+                Err(error) => error,
             };
-            match result.and_then(check_page) {
-                Ok(page) => {
-                    self.page_provider_url = provider.get_url().into();
-                    return Ok(page);
-                }
-                Err(error) => {
-                    // The update may have retired the key of the page's checkpoint.
-                    let is_retryable =
-                        matches!(&error, LightClientError::Request(cause) if cause.is_retryable());
-                    if is_first_update && is_retryable {
-                        providers.push_back(provider);
-                    }
-                    errors.push(error);
-                }
+            // The update may have retired the key of the page's checkpoint, or proved a new entry.
+            if error.is_retryable() && repeated_urls.insert(provider.get_url().into()) {
+                providers.push_back(provider);
             }
+            errors.push(error);
         }
         // A comparison distinguishes invalid pages from a recovery and from a fork.
-        let error = select_error(errors).unwrap_or(LightClientError::NoProviders);
-        if !is_updated && matches!(error, LightClientError::Verify(_)) {
+        if errors.iter().any(|error| matches!(error, LightClientError::Verify(_))) {
             self.update_state().await?;
         }
-        Err(error)
+        Err(select_error(errors).unwrap_or(LightClientError::NoProviders))
     }
 
     /// Returns the log size of the trusted checkpoint, or 0 without one.
@@ -148,22 +152,76 @@ impl LightClient {
         self.state.checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.log_size)
     }
 
-    /// No proof of a page covers its generation `actual`. With a higher one, all other nodes would refuse
-    /// the next cursor. With a lower one, or without `history_replaced`, the caller would miss a recovery.
-    fn check_generation(&self, cursor: Cursor, actual: u64) -> std::result::Result<(), String> {
-        let newest = self.history.find_newest_generation();
-        let recovery = newest.filter(|generation| generation.number > cursor.generation);
-        let expected = recovery.map_or(cursor.generation, |generation| generation.number);
-        match recovery {
-            _ if actual != expected => Err(format!(
-                "sent generation {actual}, expected {expected} from the cursor and the handoffs"
-            )),
-            Some(recovery) if recovery.log_size < cursor.position.0 => Err(format!(
-                "served position {}, but generation {expected} has replaced the log from position {}",
-                cursor.position, recovery.log_size
-            )),
-            _ => Ok(()),
+    /// Fails if `refusal` is a `history_replaced` that the handoffs prove. Otherwise it returns the
+    /// error of that provider.
+    pub(super) async fn verify_refusal(
+        &mut self,
+        provider: &NodeClient,
+        cursor: Cursor,
+        refusal: ClientError,
+    ) -> Result<LightClientError> {
+        match refusal.get_code() {
+            Some(ErrorCode::HistoryReplaced) => {
+                self.has_requested_preimage = false;
+                self.update_state().await?;
+                self.check_cursor(cursor).await?;
+            }
+            Some(ErrorCode::NotFound) => {
+                return Ok(create_stale_error(provider, "serves no page".into()));
+            }
+            _ => {}
         }
+        Ok(refusal.into())
+    }
+
+    /// The outer error ends the call, and the inner one concerns only `provider`.
+    pub(super) async fn verify_page(
+        &mut self,
+        provider: &NodeClient,
+        response: ReceiptPage,
+        account: Option<AccountId>,
+        cursor: Cursor,
+    ) -> Result<Result<VerifiedPage>> {
+        let is_other_generation = response.generation != cursor.generation;
+        self.has_requested_preimage &= !is_other_generation;
+        if !self.is_compared
+            || response.leaves.is_empty()
+            || is_other_generation
+            || response.next_position.0 > self.get_trusted_log_size()
+        {
+            self.update_state().await?;
+        }
+        self.check_cursor(cursor).await?;
+        let request = PageRequest { from: cursor.position, account };
+        let result = self.verify_response(provider, response, request).await?;
+        Ok(result.and_then(|page| {
+            let result = self.check_page(&page, request, cursor.generation);
+            result.map(|()| page).map_err(|cause| create_stale_error(provider, cause))
+        }))
+    }
+
+    /// No proof of a page covers its generation. With a higher one, all other nodes would refuse the
+    /// next cursor. Nor does an empty page prove the end of the log.
+    fn check_page(
+        &self,
+        page: &VerifiedPage,
+        request: PageRequest,
+        cursor_generation: u64,
+    ) -> std::result::Result<(), String> {
+        let expected = self.history.get_generation_number().max(cursor_generation);
+        let (actual, log_size) = (page.next_cursor.generation, self.get_trusted_log_size());
+        if actual != expected {
+            return Err(format!(
+                "sent generation {actual}, expected {expected} from the cursor and the handoffs"
+            ));
+        }
+        if request.account.is_none() && page.entries.is_empty() && request.from.0 < log_size {
+            return Err(format!(
+                "sent no entry from position {}, but the log has {log_size} entries",
+                request.from
+            ));
+        }
+        Ok(())
     }
 
     /// The outer error ends the call, and the inner one concerns only `provider`.
@@ -199,6 +257,9 @@ impl LightClient {
             Err(error) => return Ok(Err(error)),
         };
         let log_size = self.get_trusted_log_size();
+        // The cursor must not pass positions that no comparison has covered.
+        let mut next_cursor = response.get_next_cursor();
+        next_cursor.position = next_cursor.position.min(request.from.max(Position(log_size)));
         if let Some(last) = entries.last().filter(|last| last.position.0 >= log_size) {
             let cause =
                 format!("sent position {}, but proved only {log_size} entries", last.position);
@@ -208,6 +269,6 @@ impl LightClient {
             entries.into_iter().map(|entry| Entry::new(&self.state.chain_id, entry)),
         );
         entries.iter_mut().zip(&response.fees).for_each(|(entry, fee)| entry.fee = *fee);
-        Ok(Ok(VerifiedPage { entries, next_cursor: response.get_next_cursor() }))
+        Ok(Ok(VerifiedPage { entries, next_cursor }))
     }
 }

@@ -11,7 +11,7 @@ pub enum LightClientError {
     #[error("no provider is configured")]
     NoProviders,
     #[error(transparent)]
-    Request(#[from] ClientError),
+    Request(ClientError),
     #[error(transparent)]
     Decode(#[from] DecodeError),
     #[error(transparent)]
@@ -44,7 +44,29 @@ pub enum LightClientError {
     HistoryReplaced { replacement: Replacement, evidence: Evidence },
 }
 
+/// No provider can announce a recovery, so its `history_replaced` becomes `stale`.
+impl From<ClientError> for LightClientError {
+    fn from(error: ClientError) -> Self {
+        Self::Request(match error {
+            ClientError::Api(error) if error.code == ErrorCode::HistoryReplaced => {
+                let message = format!("no handoff proves the provider's claim: {}", error.message);
+                ApiError::new(ErrorCode::Stale, message).into()
+            }
+            ClientError::Api(error) => ApiError { resume_from: None, ..error }.into(),
+            error => error,
+        })
+    }
+}
+
 impl LightClientError {
+    pub(super) fn is_retryable(&self) -> bool {
+        matches!(self, Self::Request(error) if error.is_retryable())
+    }
+
+    pub(super) fn has_code(&self, code: ErrorCode) -> bool {
+        matches!(self, Self::Request(error) if error.get_code() == Some(code))
+    }
+
     /// Returns the conflicting proofs, if this error has stopped the client.
     pub fn get_evidence(&self) -> Option<&Evidence> {
         match self {
@@ -53,7 +75,7 @@ impl LightClientError {
         }
     }
 
-    /// See [`ClientError::get_resume_cursor`].
+    /// Returns the cursor from which the entries must be read again, if the handoffs prove a recovery.
     pub fn get_resume_cursor(&self) -> Option<Cursor> {
         if let Self::Request(error) = self { error.get_resume_cursor() } else { None }
     }
@@ -84,27 +106,24 @@ pub(super) fn replace_not_found<T>(
 }
 
 pub(super) fn is_not_found<T>(result: &Result<T>) -> bool {
-    let Err(LightClientError::Request(error)) = result else { return false };
-    error.get_code() == Some(ErrorCode::NotFound)
+    result.as_ref().is_err_and(|error| error.has_code(ErrorCode::NotFound))
 }
 
-/// Returns the most informative error. An unavailable provider may have what another has pruned.
+/// Returns the most informative error. An unavailable provider may have what another has pruned, or a
+/// valid proof in place of another's invalid one.
 pub(super) fn select_error(
     errors: impl IntoIterator<Item = LightClientError>,
 ) -> Option<LightClientError> {
     errors.into_iter().max_by_key(|error| match error {
         LightClientError::Conflict(_) => 7,
         LightClientError::Verify(VerifyError::TrustExpired { .. }) => 6,
-        LightClientError::Verify(_) => 5,
-        LightClientError::Request(error) if error.get_code() == Some(ErrorCode::NotFound) => 4,
         // This provider works, and may have the response after its next checkpoint.
-        LightClientError::Request(error)
-            if error.get_code() == Some(ErrorCode::HistoryUnavailable) =>
-        {
-            3
-        }
-        LightClientError::Request(error) if error.is_retryable() => 2,
-        LightClientError::PrunedLog { .. } => 1,
+        _ if error.has_code(ErrorCode::HistoryUnavailable) => 5,
+        _ if error.has_code(ErrorCode::NotFound) => 4,
+        _ if error.is_retryable() => 3,
+        LightClientError::PrunedLog { .. } => 2,
+        _ if error.has_code(ErrorCode::Pruned) => 2,
+        LightClientError::Verify(_) => 1,
         _ => 0,
     })
 }

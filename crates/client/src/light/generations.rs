@@ -10,19 +10,75 @@
 //! one only lowers its own rank. The client takes a missing preimage from any provider, at its
 //! first call and before it decides a conflict. If none has it, the client may stop although its
 //! history is the recovered one.
+//!
+//! No handoff proves a generation before its `first_trusted_epoch`. A call therefore fails with `stale`
+//! instead of a conflict, if that involves a provider that claims such a generation.
 
 use futures_util::future::join_all;
+use handoff_types::SignedCheckpoint;
+use handoff_verifier::VerifyError;
 
 use super::LightClient;
 use super::error::{LightClientError, Result, create_stale_error};
-use super::pages::fetch_page;
+use super::pages::{fetch_generations, fetch_page};
 use super::update::UpdateResult;
 
 fn is_conflict<T>(result: &Result<T>) -> bool {
     matches!(result, Err(LightClientError::Conflict(_)))
 }
 
+/// Returns the verified checkpoints and handoffs of `results`, and their conflicts with the state.
+pub(super) fn copy_updates<'a, T>(
+    results: &[UpdateResult<'a, T>],
+) -> Vec<UpdateResult<'a, SignedCheckpoint>> {
+    let responses = results.iter().filter(|(update, _)| update.claimed_epoch.is_some());
+    let copies = responses.map(|(update, result)| {
+        let evidence = result.as_ref().err().and_then(LightClientError::get_evidence).cloned();
+        (
+            update.clone(),
+            Err(evidence.map_or(LightClientError::NoProviders, LightClientError::Conflict)),
+        )
+    });
+    copies.collect()
+}
+
 impl LightClient {
+    /// Replaces `error` by `stale` if it may result from a recovery that no handoff proves yet.
+    ///
+    /// A conflict remains if it also exists without the providers that claim such a recovery. So a
+    /// false claim withholds only the evidence that its provider could have withheld anyway.
+    pub(super) async fn defer_during_recovery(
+        &self,
+        error: LightClientError,
+        mut updates: Vec<UpdateResult<'_, SignedCheckpoint>>,
+    ) -> LightClientError {
+        use LightClientError::{Conflict, Verify};
+        use VerifyError::{InvalidConsistencyProof, RetiredKey};
+        if !matches!(
+            error,
+            Conflict(_) | Verify(InvalidConsistencyProof { .. } | RetiredKey { .. })
+        ) {
+            return error;
+        }
+        let proven = self.find_highest_generation(updates.iter());
+        let claims = join_all(updates.iter().map(async |(update, _)| {
+            let number = fetch_generations(update.provider).await.last()?.number;
+            (number > proven).then_some((update.provider, number))
+        }));
+        let claims = Vec::from_iter(claims.await.into_iter().flatten());
+        let Some(&(provider, number)) = claims.first() else { return error };
+        updates.retain(|(update, _)| {
+            claims.iter().all(|(provider, _)| provider.get_url() != update.provider.get_url())
+        });
+        match self.select_update(updates).await {
+            Err(conflict @ Conflict(_)) => conflict,
+            _ => create_stale_error(
+                provider,
+                format!("claims generation {number}, which no handoff proves yet, and {error}"),
+            ),
+        }
+    }
+
     /// Returns the highest generation number that the state or one of `results` proves.
     pub(super) fn find_highest_generation<'a, 'b: 'a, T: 'a>(
         &self,

@@ -24,10 +24,6 @@ use super::update::{Update, UpdateResult};
 use super::{LightClient, get_thread_count, run_blocking};
 use crate::{ClientError, NodeClient, get_unix_time_ms};
 
-fn is_retryable(error: &LightClientError) -> bool {
-    matches!(error, LightClientError::Request(error) if error.is_retryable())
-}
-
 impl LightClient {
     /// Restores a saved [`LightClient::get_history`]. Handoffs that do not lead to the state are ignored.
     #[must_use]
@@ -60,7 +56,7 @@ impl LightClient {
         }
         if !self.is_history_complete {
             let epoch = self.state.get_latest().epoch;
-            let error = errors.into_iter().find(is_retryable);
+            let error = errors.into_iter().find(LightClientError::is_retryable);
             return Err(error.unwrap_or(LightClientError::MissingHistory { epoch }));
         }
         if self.history.get_epoch_range() == old_range {
@@ -94,17 +90,36 @@ impl LightClient {
         history
     }
 
-    /// Whether `error` may result from a fork that the state cannot prove for lack of any history.
-    pub(super) fn may_hide_fork(&self, error: &LightClientError) -> bool {
+    /// Returns the providers whose errors may result from a fork that the state cannot prove for lack
+    /// of any history.
+    pub(super) fn list_fork_suspects<'a, T>(
+        &self,
+        results: &[UpdateResult<'a, T>],
+    ) -> Vec<&'a NodeClient> {
         use VerifyError::{InvalidSignature, RetiredKey, WrongPredecessor};
-        self.history.is_empty()
-            && self.state.get_latest().epoch > Epoch(0)
-            && matches!(
-                error,
-                LightClientError::Verify(
-                    InvalidSignature { .. } | RetiredKey { .. } | WrongPredecessor { .. }
+        let lacks_history = self.history.is_empty() && self.state.get_latest().epoch > Epoch(0);
+        let suspects = results.iter().filter(|(_, result)| {
+            lacks_history
+                && matches!(
+                    result,
+                    Err(LightClientError::Verify(
+                        InvalidSignature { .. } | RetiredKey { .. } | WrongPredecessor { .. }
+                    ))
                 )
-            )
+        });
+        suspects.map(|(update, _)| update.provider).collect()
+    }
+
+    /// Whether one of `providers` shows a history without the state's latest statement. An invalid
+    /// signature alone says nothing about the state.
+    pub(super) async fn has_other_history(&self, providers: &[&NodeClient]) -> bool {
+        let latest = self.state.get_latest();
+        let requests =
+            providers.iter().map(|provider| provider.get_handoffs(latest.epoch, 1, Duration::ZERO));
+        let pages =
+            join_all(requests).await.into_iter().filter_map(|page| page.ok()?.decode().ok());
+        let mut hashes = pages.map(|page| Some(page.first()?.statement.compute_hash()));
+        hashes.any(|hash| hash != Some(latest.statement_hash))
     }
 
     async fn fetch_older_history(&self, provider: &NodeClient) -> Result<HandoffHistory> {
@@ -167,7 +182,10 @@ impl LightClient {
             }
         }
         // An unavailable provider may have the statement that a lagging one lacks.
-        Err(errors.into_iter().max_by_key(is_retryable).unwrap_or(LightClientError::NoProviders))
+        Err(errors
+            .into_iter()
+            .max_by_key(LightClientError::is_retryable)
+            .unwrap_or(LightClientError::NoProviders))
     }
 
     async fn find_trusted_statement(

@@ -7,17 +7,19 @@
 //! Only proofs whose signatures this client has verified are returned or compared.
 
 mod collection;
+mod cursors;
 mod entries;
 mod error;
 mod generations;
 mod history;
+mod omissions;
 mod pages;
 mod prefixes;
 mod selection;
 mod state;
 mod update;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 
 use handoff_types::{AccountId, BalanceProof, Hash, Position, Receipt, SignedHandoff};
@@ -25,9 +27,11 @@ use handoff_verifier::{Evidence, HandoffHistory, Replacement, TrustedState};
 use serde::Serialize;
 
 use self::collection::count_urls;
+pub use self::cursors::find_cursor_error;
 pub use self::entries::{Deposit, VerifiedPage};
 pub use self::error::LightClientError;
 use self::error::Result;
+use self::generations::copy_updates;
 pub use self::pages::PageReader;
 use self::pages::fetch_checkpoint;
 pub use self::prefixes::ProvenPrefixes;
@@ -60,6 +64,10 @@ pub struct LightClient {
     providers: Vec<NodeClient>,
     min_provider_count: NonZeroUsize,
     uncompared_providers: Vec<UncomparedProvider>,
+    /// The `uncompared_providers` after this many have failed only to confirm the last page.
+    uncompared_checkpoint_count: usize,
+    /// The providers that had a valid checkpoint of the highest generation in the last comparison.
+    responsive_urls: BTreeSet<String>,
     /// By [`hash_url`], the last checkpoint whose log was proved to be a prefix of the trusted log.
     proven_checkpoints: BTreeMap<Hash, TreeHead>,
     /// Saved prefixes of another log. They count once the trusted log is proved to extend that log.
@@ -89,6 +97,8 @@ impl LightClient {
             providers,
             min_provider_count: NonZeroUsize::MIN,
             uncompared_providers: Vec::new(),
+            uncompared_checkpoint_count: 0,
+            responsive_urls: BTreeSet::new(),
             proven_checkpoints: BTreeMap::new(),
             pending_prefixes: ProvenPrefixes::default(),
             is_compared: false,
@@ -146,26 +156,23 @@ impl LightClient {
 
     /// Returns the verified balance of `account` at the highest checkpoint that a provider proves.
     ///
-    /// That checkpoint includes the entry at `min_position`. Without it, providers that all lie may
+    /// That checkpoint includes the entry at `min_position`, and every entry of the trusted log and of
+    /// the providers' first responses. Without `min_position`, providers that all lie may
     /// present an old balance. An error `not_found` is a provider's word, since it has no proof.
     pub async fn fetch_balance(
         &mut self,
         account: &AccountId,
         min_position: Option<Position>,
     ) -> Result<BalanceProof> {
-        let fetch_proof = |provider: NodeClient| async move {
+        let fetch_proof = |provider: NodeClient, min_position| async move {
             let proof = provider.get_balance_proof(account, min_position).await?.decode()?;
             let (expected, actual) = (*account, proof.account);
             if actual != expected {
                 return Err(LightClientError::WrongAccount { expected, actual });
             }
-            let log_size = proof.checkpoint.checkpoint.log_size;
-            if let Some(min_position) = min_position.filter(|position| position.0 >= log_size) {
-                return Err(LightClientError::OldCheckpoint { min_position, log_size });
-            }
             Ok(proof)
         };
-        Ok(self.adopt_highest(fetch_proof).await?.1)
+        self.adopt_state_proof(min_position, fetch_proof).await
     }
 
     fn check_conflict(&self) -> Result<()> {
@@ -183,6 +190,15 @@ impl LightClient {
         &mut self,
         fetch_proof: impl Fn(NodeClient) -> F,
     ) -> Result<(Vec<SignedHandoff>, T)> {
+        self.adopt_highest_if(fetch_proof, |_| Ok(())).await
+    }
+
+    /// Like [`LightClient::adopt_highest`], but changes no state if `check_selection` fails.
+    async fn adopt_highest_if<T: Proof, F: Future<Output = Result<T>>>(
+        &mut self,
+        fetch_proof: impl Fn(NodeClient) -> F,
+        check_selection: impl FnOnce(&Selection<T>) -> Result<()>,
+    ) -> Result<(Vec<SignedHandoff>, T)> {
         self.check_conflict()?;
         self.uncompared_providers.clear();
         self.is_compared = false;
@@ -191,10 +207,13 @@ impl LightClient {
             self.providers.iter().map(|provider| provider.with_alternatives(&[])).collect();
         let results = self.fetch_updates(&unlinked_providers, &fetch_proof).await;
         let selection = self.compare_updates(results).await;
-        let Selection { update, proof, compared } = selection.inspect_err(|error| {
+        let selection = selection.inspect_err(|error| {
             self.conflict =
                 error.get_evidence().map(|evidence| (evidence.clone(), error.get_replacement()));
         })?;
+        check_selection(&selection)?;
+        let Selection { update, proof, compared, .. } = selection;
+        self.uncompared_checkpoint_count = self.uncompared_providers.len();
         self.pending_prefixes = ProvenPrefixes::default();
         let selected = proof.get_checkpoint();
         if update.state.checkpoint.as_ref() == Some(selected) {
@@ -218,6 +237,10 @@ impl LightClient {
         let completion = self.complete_history(&mut results).await;
         self.share_preimages(&mut results).await;
         self.order_generations(&mut results)?;
+        self.responsive_urls = (results.iter())
+            .filter(|(update, _)| update.checkpoint.is_some())
+            .map(|(update, _)| update.provider.get_url().into())
+            .collect();
         self.adopt_pending_prefixes(&results).await;
         let mut causes: BTreeMap<_, _> = (results.iter())
             .map(|(update, result)| {
@@ -228,11 +251,15 @@ impl LightClient {
                 )
             })
             .collect();
+        let (suspects, updates) = (self.list_fork_suspects(&results), copy_updates(&results));
         let selection = match self.select_update(results).await {
-            Err(error) if self.may_hide_fork(&error) => {
+            Ok(selection) => selection,
+            Err(error)
+                if error.get_evidence().is_none() && self.has_other_history(&suspects).await =>
+            {
                 return Err(completion.err().unwrap_or(error));
             }
-            result => result?,
+            Err(error) => return Err(self.defer_during_recovery(error, updates).await),
         };
         completion?;
         let compared = selection.compared.iter().map(|(provider, _)| *provider);

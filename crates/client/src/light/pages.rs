@@ -1,9 +1,9 @@
-//! Fetches checkpoints and pages of handoffs. It verifies no signature.
+//! Fetches checkpoints, generations and pages of handoffs. It verifies no signature.
 
 use std::time::{Duration, Instant};
 
-use handoff_api::{CheckpointInfo, HandoffPage, MAX_PAGE_SIZE};
-use handoff_types::{Epoch, GenerationPreimage, SignedHandoff};
+use handoff_api::{CheckpointInfo, GenerationList, HandoffPage, MAX_PAGE_SIZE};
+use handoff_types::{Epoch, Generation, GenerationPreimage, SignedHandoff};
 use handoff_verifier::VerifyError;
 
 use super::error::{Result, create_stale_error, replace_not_found};
@@ -18,6 +18,13 @@ pub(super) struct Page {
 
 pub(super) async fn fetch_checkpoint(provider: &NodeClient) -> Result<CheckpointInfo> {
     replace_not_found(provider, "checkpoint", provider.get_checkpoint().await)
+}
+
+/// Returns the unverified generations of the provider's history, or none if the request fails.
+pub(super) async fn fetch_generations(provider: &NodeClient) -> Vec<Generation> {
+    let result =
+        provider.with_alternatives(&[]).get_json::<GenerationList>("/v1/generations").await;
+    result.map(|list| list.generations).unwrap_or_default()
 }
 
 /// Fetches one page of the handoffs from epoch `from` to epoch `last`. It is never empty.

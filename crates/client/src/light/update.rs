@@ -12,6 +12,7 @@ use super::{LightClient, get_thread_count, run_blocking};
 use crate::{ClientError, NodeClient, get_unix_time_ms};
 
 /// What one provider has proved. The proofs remain comparable even if a later step fails.
+#[derive(Clone)]
 pub(super) struct Update<'a> {
     pub provider: &'a NodeClient,
     /// They are consecutive, and begin after the trusted state's latest epoch.
@@ -22,6 +23,8 @@ pub(super) struct Update<'a> {
     pub history: HandoffHistory,
     /// Whether `history` has another handoff than the trusted one.
     pub is_fork: bool,
+    /// Whether the provider has proved that its log and the trusted log do not diverge.
+    pub is_consistent: bool,
     /// The epoch that the provider's checkpoint names. It is unverified.
     pub claimed_epoch: Option<Epoch>,
     /// The provider responded with `not_found`, but its checkpoint did not verify.
@@ -132,6 +135,7 @@ impl LightClient {
             state: self.state.clone(),
             history: self.history.clone(),
             is_fork: false,
+            is_consistent: false,
             claimed_epoch: None,
             is_not_found_discarded: false,
         };
@@ -148,6 +152,7 @@ impl LightClient {
                 && (T::IS_RETURNED || update.state != self.state)
             {
                 check_log(provider, known, signed).await?;
+                update.is_consistent = true;
             }
             Ok(proof)
         };
@@ -163,7 +168,10 @@ impl LightClient {
         update: &mut Update<'_>,
         error: LightClientError,
     ) -> LightClientError {
-        let LightClientError::Request(ClientError::Api(refusal)) = &error else { return error };
+        use LightClientError::{OldCheckpoint, Request};
+        if !matches!(error, Request(ClientError::Api(_)) | OldCheckpoint { .. }) {
+            return error;
+        }
         let verification = async {
             let signed = fetch_checkpoint(update.provider).await?.decode()?;
             self.verify_checkpoint(update, &signed).await?;
@@ -175,7 +183,7 @@ impl LightClient {
             }
         };
         if let Err(cause) = verification.await {
-            update.is_not_found_discarded = refusal.code == ErrorCode::NotFound;
+            update.is_not_found_discarded = error.has_code(ErrorCode::NotFound);
             if update.is_not_found_discarded || matches!(cause, LightClientError::Conflict(_)) {
                 return cause;
             }

@@ -14,7 +14,7 @@ use self::Step::*;
 use crate::mock::*;
 
 #[derive(Clone, Copy)]
-enum Step {
+pub enum Step {
     Transfer(u128),
     FinishEpoch,
     /// Begins the generation with this number.
@@ -32,10 +32,8 @@ static START: LazyLock<(TrustedState, Proofs)> = LazyLock::new(|| {
 /// The steps that all histories share. They end in epoch 1, with 2 entries.
 const PREFIX: [Step; 3] = [Transfer(1), FinishEpoch, Transfer(2)];
 
-/// Returns the proofs of the history that `steps` create after [`PREFIX`].
-fn build_history(steps: &[Step]) -> Proofs {
-    let mut chain = TestChain::new(4, build_parameters());
-    chain.time_ms = START.0.trusted_at_ms;
+/// Returns `chain` after [`PREFIX`] and `steps`.
+pub fn execute_history(mut chain: TestChain, steps: &[Step]) -> TestChain {
     for step in PREFIX.iter().chain(steps) {
         match *step {
             Transfer(amount) => drop(chain.commit_action(0, build_transfer(1, amount))),
@@ -65,7 +63,14 @@ fn build_history(steps: &[Step]) -> Proofs {
             }
         }
     }
-    let mut proofs = START.1.clone();
+    chain
+}
+
+/// Returns the proofs of the history that `steps` create after [`PREFIX`].
+fn build_history(steps: &[Step]) -> Proofs {
+    let mut chain = TestChain::new(4, build_parameters());
+    chain.time_ms = START.0.trusted_at_ms;
+    let (mut chain, mut proofs) = (execute_history(chain, steps), START.1.clone());
     append_epochs(&mut chain, &mut proofs, 0);
     let (summaries, view) = (chain.ledger.iter_epoch_summaries(Epoch(1)), chain.ledger.get_view());
     proofs.preimages =
@@ -158,8 +163,13 @@ async fn a_client_does_not_fall_back_to_a_discarded_history() {
     assert_eq!(error.get_code(), Some(handoff_api::ErrorCode::NotFound));
 
     recovered.checkpoint.checkpoint.height.0 += 1;
-    let result = start_client(&START.0, &[&discarded, &recovered]).await.update_state().await;
-    assert!(matches!(result, Err(LightClientError::Verify(_))), "{result:?}");
+    let mut client = start_client(&START.0, &[&discarded, &recovered]).await;
+    let result = client.update_state().await;
+    let Err(LightClientError::Request(error)) = result else { panic!("{result:?}") };
+    assert_eq!(
+        (error.get_code(), client.get_state()),
+        (Some(handoff_api::ErrorCode::Stale), &START.0)
+    );
 }
 
 #[tokio::test]

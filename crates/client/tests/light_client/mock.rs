@@ -90,7 +90,7 @@ pub fn append_epochs(chain: &mut TestChain, proofs: &mut Proofs, epoch_count: us
 
 pub type SharedProofs = Arc<Mutex<Proofs>>;
 
-fn parse_parameter(uri: &Uri, name: &str) -> usize {
+pub fn parse_parameter(uri: &Uri, name: &str) -> usize {
     let mut pairs = uri.query().unwrap_or_default().split('&');
     let value = pairs.find_map(|pair| pair.strip_prefix(name)?.strip_prefix('=')?.parse().ok());
     value.expect("the query has the parameter")
@@ -103,7 +103,7 @@ pub fn compute_root(leaf_hashes: &[Hash]) -> Hash {
 }
 
 /// Returns the root of the `size` leaves that end before index `end`, and then its siblings.
-fn prove_subtree(leaf_hashes: &[Hash], end: usize, size: usize) -> Vec<Hash> {
+pub fn prove_subtree(leaf_hashes: &[Hash], end: usize, size: usize) -> Vec<Hash> {
     if leaf_hashes.len() == size {
         return vec![compute_root(leaf_hashes)];
     }

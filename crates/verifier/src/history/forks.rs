@@ -54,6 +54,28 @@ impl HandoffHistory {
         self.find_newest_generation().map_or(0, |generation| generation.number)
     }
 
+    /// Returns how many entries this history shares with generation `number`. That is `u64::MAX` unless
+    /// the handoffs prove a higher generation, and 0 if `number` is no ancestor of the newest one.
+    ///
+    /// The result is `None` if a generation between the two is neither here nor among the unverified
+    /// `ancestors`, which count only if their id is the `parent_id` of a proven generation.
+    pub fn find_shared_log_size(&self, number: u64, ancestors: &[Generation]) -> Option<u64> {
+        let newest = self.find_newest_generation().filter(|newest| newest.number > number);
+        let Some(mut generation) = newest else { return Some(u64::MAX) };
+        let known = self.iter_generations().chain(ancestors);
+        let by_id = BTreeMap::from_iter(known.map(|known| (known.compute_id(), known)));
+        let mut log_size = u64::MAX;
+        // Each step moves to a parent, and a chain of hashes has no cycle.
+        while generation.number > number {
+            log_size = log_size.min(generation.log_size);
+            if generation.parent_id == Hash::default() {
+                return Some(if number == 0 { log_size } else { 0 });
+            }
+            generation = by_id.get(&generation.parent_id)?;
+        }
+        Some(if generation.number == number { log_size } else { 0 })
+    }
+
     /// Returns the fork if the first of `handoffs` that differs from this history has a valid
     /// signature. `handoffs` and `preimages` are unverified, and `state` supplies the chain id.
     pub fn find_fork(

@@ -4,6 +4,7 @@ mod accounts;
 mod batches;
 mod diagnostics;
 mod epochs;
+mod generations;
 mod governance;
 mod heartbeats;
 mod log;
@@ -159,6 +160,7 @@ pub(super) fn build_router(api: &Arc<Api>, state: &Snapshot) -> Router<Arc<Api>>
         .routes(routes!(receipts::get_account_receipts))
         .routes(routes!(log::get_checkpoint))
         .routes(routes!(log::get_consistency_proof))
+        .routes(routes!(generations::get_generations))
         .routes(routes!(accounts::get_account_entries))
         .routes(routes!(epochs::get_current_epoch))
         .routes(routes!(epochs::get_epoch))

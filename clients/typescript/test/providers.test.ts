@@ -1,0 +1,80 @@
+/** Runs `provider_cases.json`, which the Rust client and the relayer run too. */
+
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+
+import {
+  ApiError,
+  Client,
+  LightClient,
+  type TrustedState,
+  type Update,
+  type VerificationError,
+  getTrustedCheckpoint,
+} from "../src/index.js";
+import {
+  type ProviderCase,
+  findProviderResponse,
+  providerCases,
+  providerVectors,
+} from "./fixtures.js";
+import { startServer } from "./mock-node.js";
+
+function startProvider(context: TestContext, provider: Record<string, string>): Promise<string> {
+  return startServer(context, (url) => {
+    const { status, body } = findProviderResponse(provider, url);
+    return [status, body];
+  });
+}
+
+function createClient(state: TrustedState, urls: string[], minProviders = 1): LightClient {
+  const client = new Client(urls, { retryTimeoutMs: 0, attemptTimeoutMs: 600_000 });
+  return new LightClient(state, client, Date.now, { minProviders });
+}
+
+async function runCall(light: LightClient, call: ProviderCase["call"]): Promise<Update & object> {
+  const [{ method, from: position = 0 }, { account }] = [call, providerVectors];
+  if (method === "balance") return light.fetchBalance(account);
+  if (method === "update") {
+    const update = await light.updateState();
+    return Object.assign(update, { log_size: getTrustedCheckpoint(update.state)?.log_size });
+  }
+  const cursor = { position, generation: 0 };
+  const page = await light.fetchEntries(method === "log_page" ? undefined : account, cursor);
+  return Object.assign(page, { positions: page.entries.map((entry) => entry.position) });
+}
+
+function classifyError(error: ApiError | VerificationError): string {
+  if (error.code === "history_replaced") return error.code;
+  if (error instanceof ApiError) return error.retryable ? "retryable" : "other";
+  return error.code.startsWith("conflicting_") ? "conflict" : "invalid";
+}
+
+for (const { reason, trusted, providers, call, expected } of providerCases) {
+  test(reason, async (context) => {
+    let { state } = providerVectors;
+    if (trusted !== undefined) {
+      const url = await startProvider(context, { history: trusted });
+      ({ state } = await createClient(state, [url]).updateState());
+    }
+    const urls = await Promise.all(providers.map((provider) => startProvider(context, provider)));
+    for (const orderedUrls of [urls, urls.toReversed()]) {
+      const light = createClient(state, orderedUrls, call.min_providers);
+      const actual: Record<string, unknown> = await runCall(light, call).then(
+        (result) => ({
+          ...result,
+          epoch: result.state.current.epoch,
+          uncompared: result.uncompared_providers.map(({ url }) => urls.indexOf(`${url}/`)),
+        }),
+        (error: unknown) => ({
+          error: classifyError(error as ApiError | VerificationError),
+          resume_from: (error as ApiError).resumeFrom,
+          message: (error as Error).message,
+        }),
+      );
+      for (const [name, value] of Object.entries({ resume_from: undefined, ...expected }))
+        assert.deepEqual(actual[name], value, `${name}: ${String(actual.message)}`);
+      if (expected.error !== undefined) assert.equal(light.getState(), state);
+    }
+  });
+}

@@ -1,0 +1,16 @@
+# A recovery looked like a fork until its first trusted epoch
+
+**Symptom.** A model tester found this. A light client on the lost history that updated in the first seconds of a recovered chain exited with 7, the alert for a
+compromised key, and could save evidence of a fork.
+
+**Cause.** No handoff proves a generation before `first_trusted_epoch`, and the client decided without it.
+
+**Fix.** Before it reports a conflict or an invalid consistency proof, the client asks the providers for their generations. If one claims an unproved
+generation, and the others have no conflict among themselves, the call fails with `stale` and verifies nothing. [The decision](../decisions/provider-rules.md)
+explains why a false claim gains nothing.
+
+**Test.** The cases "has not reached its first trusted epoch" and "does not defer a conflict" in `vectors/provider_cases.json`.
+
+**Cost.** One request to each provider before a conflict is reported.
+
+**Limits.** A node of 0.6.0 makes no claim. The offline `verify` cannot ask, and still reports a conflicting receipt of those seconds as a fork.
