@@ -49,7 +49,8 @@ for (const { reason, providers, expected } of providerCases) {
   test(reason, async () => {
     const checkpoints = await Promise.all(providers.map(fetchCheckpoint));
     for (const { checkpoint } of checkpoints) {
-      const stored = decodeCheckpoint(checkpoint.message);
+      const { epoch, height, log_size, log_root } = decodeCheckpoint(checkpoint.message);
+      const stored = { epoch, height, log_size, log_root };
       const view = {
         rpc: { name: "mock" },
         readCheckpoint: () =>
