@@ -6,7 +6,7 @@
 
 **Cause.** The cursor wrapped at the present number of subtrees, which grew faster. The cursors of the existence check and of the epochs had the same fault. Nodes that started on a short log also shared one position.
 
-**Fix.** `ScrubCursor` fixes the end of a pass at its start, and begins each pass at a random index. A random index for each download would also return, but bounds nothing: by calculation it misses all three subtrees of the tester's run in 2.4% of runs.
+**Fix.** `ScrubCursor` fixes the end of a pass at its start, and begins each pass at a random index. A random index for each download would also return, but bounds nothing: by calculation it misses all three subtrees of the tester's run in about 3% of runs.
 
 **Test.** `each_pass_visits_every_old_item_of_a_sequence_that_grows_faster`.
 

@@ -13,3 +13,7 @@
 **Cost.** A server that throttles two reads of one object gets a needless upload of the same bytes.
 
 **Related leads.** One transient error no longer ends a store's part in a snapshot download. One in a listing still removes the store from `recover report`, which names the error and overstates the loss, so it loses nothing. A node with a `read_only` store cannot leave a repair request. It keeps its entries and reports `damaged_positions`, so that loses nothing either.
+
+Two leads about the client were true and lose nothing, so the manual now states them. `SSL_CERT_FILE` replaces the system's roots, and the status shows the resulting error. The client follows the proxy variables, which a node behind an egress proxy needs.
+
+One lead is open. A subtree that nobody has ever published keeps `HandoffStoreDamaged` on and leaves a repair request, and nodes list only the first 1,000 requests. A later request then waits for the scrubber of a node that holds the entries, while the alert stays on.
