@@ -41,27 +41,31 @@ pub(crate) struct Mailboxes {
 }
 
 impl Mailboxes {
-    fn route_input(&self, input: Input, permit: Option<Permit>) {
+    fn route_input(&self, input: Input, peer: Option<PublicKey>, permit: Option<Permit>) {
         match input {
-            Input::Replica(input) => self.replica.push_with_permit(input, permit),
-            Input::Journal(input) => self.journal.push_with_permit(input, permit),
-            Input::Archive(input) => self.archive.push_with_permit(input, permit),
-            Input::Snapshots(input) => self.snapshots.push_with_permit(input, permit),
-            Input::Keys(input) => self.keys.push_with_permit(input, permit),
-            Input::Sync(input) => self.sync.push_with_permit(input, permit),
-            Input::Verifier(input) => self.verifier.push_with_permit(input, permit),
-            Input::Executor(input) => self.executor.push_with_permit(input, permit),
-            Input::Payload(input) => self.payload.push_with_permit(input, permit),
-            Input::Hasher(input) => self.hasher.push_with_permit(input, permit),
+            Input::Replica(input) => self.replica.push_from_peer(input, peer, permit),
+            Input::Journal(input) => self.journal.push_from_peer(input, peer, permit),
+            Input::Archive(input) => self.archive.push_from_peer(input, peer, permit),
+            Input::Snapshots(input) => self.snapshots.push_from_peer(input, peer, permit),
+            Input::Keys(input) => self.keys.push_from_peer(input, peer, permit),
+            Input::Sync(input) => self.sync.push_from_peer(input, peer, permit),
+            Input::Verifier(input) => self.verifier.push_from_peer(input, peer, permit),
+            Input::Executor(input) => self.executor.push_from_peer(input, peer, permit),
+            Input::Payload(input) => self.payload.push_from_peer(input, peer, permit),
+            Input::Hasher(input) => self.hasher.push_from_peer(input, peer, permit),
         }
     }
 
     pub(crate) fn deliver_event(&self, event: Event) {
         match event {
             Event::Message { peer, channel, bytes, permit } => {
-                self.route_input(Input::from_message(peer, channel, bytes), Some(permit));
+                let identity = Some(peer.get_identity());
+                self.route_input(Input::from_message(peer, channel, bytes), identity, Some(permit));
             }
-            Event::Disconnected(peer) => self.replica.push(ReplicaInput::Disconnected { peer }),
+            Event::Disconnected(peer) => {
+                let identity = Some(peer.get_identity());
+                self.replica.push_from_peer(ReplicaInput::Disconnected { peer }, identity, None)
+            }
         }
     }
 }
@@ -215,7 +219,7 @@ impl Host for NodeHost {
         {
             self.node.metrics.record_stage(stage);
         }
-        self.mailboxes.route_input(input, None);
+        self.mailboxes.route_input(input, None, None);
     }
 
     fn is_storage_backlogged(&self) -> bool {
