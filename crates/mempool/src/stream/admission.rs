@@ -3,6 +3,7 @@
 use handoff_types::limits::MAX_STAKE_CHANGES_PER_BLOCK;
 use handoff_types::{SystemKind, TransactionKind, VerifiedTransaction};
 
+use super::entry::Stage;
 use super::{Stream, get_sender_key};
 use crate::{Class, Conditions, FullQueue, Item, Resolution};
 
@@ -73,8 +74,10 @@ impl Stream {
     ) -> Result<(), Resolution> {
         // An expired change would otherwise block its sender until its subqueue has drained.
         if let Some((sender, true)) = get_sender_key(&item) {
-            for (id, _) in self.unsent_changes.get(&sender).cloned().unwrap_or_default() {
-                self.evict_if_invalid(id, conditions.state, conditions.now);
+            for (id, _) in self.pending_changes.get(&sender).cloned().unwrap_or_default() {
+                if self.entries[&id].stage == Stage::Unsent {
+                    self.evict_if_invalid(id, conditions.state, conditions.now);
+                }
             }
         }
         match has_batch_capacity.filter(|_| item.get_class(false) == Class::Transfer) {

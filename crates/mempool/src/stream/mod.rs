@@ -41,9 +41,9 @@ pub(crate) struct Stream {
     entries: ItemTable<Entry>,
     /// The queues are indexed by [`Class`].
     queues: [ClassQueue; 4],
-    /// Each sender's submitted stake changes that have never been sent, oldest first. Only the oldest
-    /// is in a subqueue, so they keep their order, and the senders take turns. No list is empty.
-    unsent_changes: HashMap<AccountId, VecDeque<(ItemId, Subqueue)>>,
+    /// Each sender's submitted stake changes, oldest first. Only the oldest is sent, so they keep their
+    /// order although a gateway or a proposer may drop any copy, and the senders take turns. No list is empty.
+    pending_changes: HashMap<AccountId, VecDeque<(ItemId, Subqueue)>>,
     /// The ids that have reached [`Stage::Proposed`], oldest first. Some have left the stream since.
     proposed_ids: VecDeque<ItemId>,
     /// The number of committed states so far, which wraps.
@@ -68,7 +68,7 @@ impl Stream {
             tuning,
             entries: ItemTable::default(),
             queues: Default::default(),
-            unsent_changes: HashMap::default(),
+            pending_changes: HashMap::default(),
             proposed_ids: VecDeque::new(),
             state_number: 0,
             sender_counts: HashMap::default(),
@@ -101,7 +101,7 @@ impl Stream {
             let subqueue = match item.get_transaction() {
                 Some(change) if is_submitted && class == Class::StakeChange => {
                     let subqueue = Subqueue::from_stake_change(change);
-                    let changes = self.unsent_changes.entry(change.body.sender).or_default();
+                    let changes = self.pending_changes.entry(change.body.sender).or_default();
                     changes.push_back((id, subqueue));
                     (changes.len() == 1).then_some(subqueue)
                 }
@@ -136,10 +136,10 @@ impl Stream {
         }
     }
 
-    /// Removes `id` from [`Stream::unsent_changes`], and queues its successor if it was the oldest.
-    fn remove_unsent_change(&mut self, key: Option<SenderKey>, id: &ItemId, now: Duration) {
+    /// Removes `id` from [`Stream::pending_changes`], and queues its successor if it was the oldest.
+    fn remove_pending_change(&mut self, key: Option<SenderKey>, id: &ItemId, now: Duration) {
         if let Some((sender, true)) = key
-            && let Some(changes) = self.unsent_changes.get_mut(&sender)
+            && let Some(changes) = self.pending_changes.get_mut(&sender)
             && let Some(index) = changes.iter().position(|(other, _)| other == id)
         {
             changes.remove(index);
@@ -149,7 +149,7 @@ impl Stream {
                     queue.unsent[subqueue as usize].push_back((next_id, now));
                 }
                 Some(_) => {}
-                None => _ = self.unsent_changes.remove(&sender),
+                None => _ = self.pending_changes.remove(&sender),
             }
         }
     }
@@ -158,7 +158,7 @@ impl Stream {
     pub fn remove_item(&mut self, id: &ItemId, now: Duration) -> Option<TransactionId> {
         let mut entry = self.entries.remove(id)?;
         entry.remove_debit_limit(&mut self.logged_debits);
-        self.remove_unsent_change(get_sender_key(&entry.item), id, now);
+        self.remove_pending_change(get_sender_key(&entry.item), id, now);
         if entry.class == Class::Large {
             self.large_bytes -= entry.item.compute_weight(&self.tuning);
         }
@@ -342,7 +342,6 @@ impl Stream {
                     }
                     entry = self.entries.get_mut(&id).expect("the item is unsent");
                 }
-                let sender_key = get_sender_key(&entry.item);
                 if proposed.contains(&id) && !entry.requires_commit() {
                     entry.stage = Stage::Proposed;
                     self.proposed_ids.push_back(id);
@@ -353,7 +352,6 @@ impl Stream {
                     entry.renew_debit_limit(&mut self.logged_debits, state);
                     items.push((entry.class, entry.item.clone()));
                 }
-                self.remove_unsent_change(sender_key, &id, now);
             }
         }
         items

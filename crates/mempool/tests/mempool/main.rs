@@ -15,8 +15,9 @@ use handoff_mempool::{
     Resolution, Route, Segment,
 };
 use handoff_types::{
-    Action, Amount, Block, ChainId, HashedTransaction, Header, Nonce, Payload, Position, PublicKey,
-    Round, SharedPayload, Transaction, TransactionBody, TransactionId, VerifiedTransaction,
+    Action, Amount, Block, ChainId, Epoch, HashedTransaction, Header, LogEntry, Nonce, Outcome,
+    Payload, Position, PublicKey, Round, SharedPayload, Transaction, TransactionBody,
+    TransactionId, VerifiedTransaction,
 };
 
 const TUNING: FlowTuning = FlowTuning::DEFAULT;
@@ -99,6 +100,16 @@ fn build_block(round: u64, Segment { transactions, barriers, .. }: Segment) -> B
         header,
         payload: SharedPayload::from(Payload { transactions, barriers, ..Payload::default() }),
     }
+}
+
+fn build_entries(block: &Block) -> Vec<LogEntry> {
+    Vec::from_iter(block.payload.transactions.iter().map(|transaction| LogEntry {
+        position: Position(0),
+        epoch: Epoch(0),
+        timestamp_ms: 0,
+        transaction: transaction.clone(),
+        outcome: Outcome::Transferred,
+    }))
 }
 
 fn commit_block(mempool: &mut Mempool, block: &Block, conditions: Conditions) {

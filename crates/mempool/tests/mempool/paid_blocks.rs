@@ -7,13 +7,13 @@ use handoff_mempool::{
     Class, CommittedState, Conditions, InclusionBound, Item, Lateness, Mempool, Resolution, Segment,
 };
 use handoff_types::{
-    Action, Amount, Barrier, Block, ChainId, Epoch, Header, LogEntry, Outcome, Payload, Position,
-    Round, Stake, Transaction, TransactionId, VerifiedTransaction,
+    Action, Amount, Barrier, Block, ChainId, Epoch, Header, Payload, Position, Round, Stake,
+    Transaction, TransactionId, VerifiedTransaction,
 };
 
 use crate::{
-    BOUND, FUNDED, TUNING, UNFUNDED, build_block, build_route, create_mempool, sign_actions,
-    sign_transfers, take_admissions, verify_in_state, verify_unverified_queue,
+    BOUND, FUNDED, TUNING, UNFUNDED, build_block, build_entries, build_route, create_mempool,
+    sign_actions, sign_transfers, take_admissions, verify_in_state, verify_unverified_queue,
 };
 
 /// A state in which each sender can pay for one transfer.
@@ -80,13 +80,7 @@ fn propose_block(mempool: &mut Mempool, round: u64, conditions: Conditions) -> B
 /// Commits `block`, of whose transactions the first `entry_count` get an entry.
 fn commit_entries(mempool: &mut Mempool, block: &Block, entry_count: usize, now: Duration) {
     let ids = Vec::from_iter(block.payload.iter_ids(&ChainId::from_name("test")).take(entry_count));
-    let entries = Vec::from_iter(block.payload.transactions.iter().map(|transaction| LogEntry {
-        position: Position(0),
-        epoch: Epoch(0),
-        timestamp_ms: 0,
-        transaction: transaction.clone(),
-        outcome: Outcome::Transferred,
-    }));
+    let entries = build_entries(block);
     mempool.record_commit(block, ids.iter().zip(&entries), SINGLE_FEE.state, now);
     mempool.follow_state(Conditions { now, ..SINGLE_FEE });
 }

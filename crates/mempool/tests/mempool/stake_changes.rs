@@ -9,13 +9,14 @@ use handoff_mempool::{
     Class, CommittedState, Conditions, InclusionBound, Item, Lateness, Mempool, Resolution, Segment,
 };
 use handoff_types::{
-    Action, ChainId, Nonce, Position, Randomness, Transaction, TransactionBody, TransactionId,
+    Action, Block, ChainId, Nonce, Payload, Position, Randomness, Transaction, TransactionBody,
+    TransactionId,
 };
 
 use crate::{
     BOUND, ExpiryLimitState, FUNDED, REFUSAL, TUNING, UNFUNDED, VALIDATOR_COUNT, build_block,
-    build_route, commit_block, create_mempool, enqueue_transfers, propose_nonces, sign_actions,
-    sign_transfers, take_admissions, take_segment,
+    build_entries, build_route, create_mempool, enqueue_transfers, propose_nonces, sign_actions,
+    sign_transfers, take_admissions, take_segment, verify_in_state,
 };
 
 /// The mempool does not verify key proofs.
@@ -82,12 +83,22 @@ fn the_first_key_proof_of_a_sender_overtakes_the_backlogs_of_other_senders() {
     assert!(index.is_some_and(|index| index <= 2 * 4), "index {index:?} of {}", sent.len());
 }
 
-/// Acknowledges every segment in a block, and returns the transactions in the order of their sending.
+/// Commits `block` with a log entry for each transaction.
+fn execute_block(mempool: &mut Mempool, block: &Block, conditions: Conditions) {
+    let ids = Vec::from_iter(block.payload.iter_ids(&ChainId::from_name("test")));
+    let entries = build_entries(block);
+    mempool.record_commit(block, ids.iter().zip(&entries), conditions.state, conditions.now);
+    mempool.follow_state(conditions);
+}
+
+/// Commits every segment in a block, and returns the transactions in the order of their sending.
 fn drain_stream(mempool: &mut Mempool, conditions: Conditions) -> Vec<Transaction> {
     let segments = (1_u32..).map_while(|round| {
         let (now, mut segment) = (round * BOUND.block_interval, Segment::default());
         segment.extend(mempool.take_sendable(Conditions { now, ..conditions }).0);
-        mempool.record_proposal(&build_block(round.into(), segment.clone()), now);
+        let block = build_block(round.into(), segment.clone());
+        mempool.record_proposal(&block, now);
+        execute_block(mempool, &block, Conditions { now, ..conditions });
         (segment.count_items() > 0).then_some(segment.transactions)
     });
     segments.flatten().collect()
@@ -104,6 +115,42 @@ fn a_node_sends_the_stake_changes_of_a_sender_in_the_order_of_their_submission()
 }
 
 #[test]
+fn stake_changes_keep_their_order_at_a_leader_that_executes_the_first_credit_late() {
+    let (mut leader, mut origin) = (create_mempool(0), create_mempool(1000));
+    let (mut changes, mut nonces) = (sign_actions(0, 1..5, &Action::Leave {}).into_iter(), vec![]);
+    for round in 1..=20_u32 {
+        let now = round * BOUND.timeout;
+        let conditions = Conditions { now, ..FUNDED };
+        origin.submit_transactions(Vec::from_iter(changes.next()), conditions);
+        let mut segment = take_segment(&mut origin, now);
+        segment.extend(origin.check_inclusion(BOUND, conditions).resent_items);
+        let leader_conditions =
+            if round == 1 { Conditions { now, ..UNFUNDED } } else { conditions };
+        leader.receive_segment(build_route(1, true), segment, leader_conditions);
+        verify_in_state(&mut leader, leader_conditions);
+        let mut payload = Payload::default();
+        leader.fill_payload(&mut payload, TUNING.min_block_bytes, leader_conditions);
+        nonces.extend(payload.transactions.iter().map(|change| change.body.nonce.0));
+        let block = build_block(round.into(), payload.transactions.into());
+        execute_block(&mut origin, &block, conditions);
+    }
+    assert_eq!(nonces, [1, 2, 3, 4]);
+}
+
+#[test]
+fn a_stake_change_does_not_overtake_one_of_its_sender_in_an_orphaned_block() {
+    let mut mempool = create_mempool(1000);
+    mempool.submit_transactions(sign_actions(0, 1..2, &Action::Leave {}), FUNDED);
+    let orphan = build_block(0, take_segment(&mut mempool, Duration::ZERO));
+    mempool.record_proposal(&orphan, Duration::ZERO);
+    mempool.submit_transactions(sign_actions(0, 2..3, &Action::Leave {}), FUNDED);
+    assert_eq!(take_segment(&mut mempool, BOUND.block_interval).count_items(), 0);
+    mempool.follow_branch(&[], FUNDED);
+    let nonces = drain_stream(&mut mempool, FUNDED).into_iter().map(|sent| sent.body.nonce.0);
+    assert_eq!(Vec::from_iter(nonces), [1, 2]);
+}
+
+#[test]
 fn a_stake_change_does_not_overtake_one_of_its_sender_that_waits_for_a_barrier() {
     let (mut mempool, mut randomness) = (create_mempool(1000), Randomness::from_seed(1));
     mempool.submit_transactions(sign_actions(0, 1..2, &build_rotation()), UNFUNDED);
@@ -117,7 +164,7 @@ fn a_stake_change_does_not_overtake_one_of_its_sender_that_waits_for_a_barrier()
         let block = build_block(round.into(), take_segment(&mut mempool, now));
         let nonces = block.payload.transactions.iter().map(|sent| sent.body.nonce.0);
         assert_eq!(Vec::from_iter(nonces), expected_nonces);
-        commit_block(&mut mempool, &block, Conditions { now, ..FUNDED });
+        execute_block(&mut mempool, &block, Conditions { now, ..FUNDED });
         mempool.sample_barrier(now, &mut randomness);
     }
 }
@@ -133,12 +180,12 @@ fn a_stake_change_does_not_overtake_one_of_its_sender_that_waits_for_several_bar
     let old_head = Conditions { state: &ExpiryLimitState(57_000), max_expiry_ms: 62_000, ..FUNDED };
     mempool.submit_transactions(changes, old_head);
     let mut nonces = Vec::new();
-    for (round, conditions) in (1..).zip([old_head, old_head, FUNDED, FUNDED]) {
+    for (round, conditions) in (1..).zip([old_head, old_head, FUNDED, FUNDED, FUNDED]) {
         let now = Duration::from_secs(round);
         mempool.sample_barrier(now, &mut randomness);
         let block = build_block(round, take_segment(&mut mempool, now));
         nonces.extend(block.payload.transactions.iter().map(|sent| sent.body.nonce.0));
-        commit_block(&mut mempool, &block, Conditions { now, ..conditions });
+        execute_block(&mut mempool, &block, Conditions { now, ..conditions });
     }
     assert_eq!(nonces, [1, 2]);
 }
@@ -215,7 +262,7 @@ fn a_stake_change_leaves_the_backlog_once_its_rejection_is_no_longer_predicted()
     let conditions = Conditions { state: &RejectingState(Some(Nonce(2))), ..FUNDED };
     let mut in_flight = Segment::default();
     in_flight.extend(mempool.list_in_flight());
-    mempool.record_proposal(&build_block(0, in_flight), Duration::ZERO);
+    execute_block(&mut mempool, &build_block(0, in_flight), conditions);
     let sent = drain_stream(&mut mempool, conditions);
     let index = sent.iter().position(|change| change.body.nonce == Nonce(2));
     assert!(index.is_some_and(|index| index <= 4), "index {index:?} of {}", sent.len());
