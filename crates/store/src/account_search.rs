@@ -176,16 +176,19 @@ impl StoredLog {
         };
         while search.page.entries.is_empty() {
             let from = search.page.next_position.0;
+            let storable_size = self.get_storable_size();
             let absent_position = match local_index.read_page(account, from..positions.end, limit) {
-                Err(ReadError::Pruned { .. }) => from,
-                Err(ReadError::Gap { position }) => position.0.max(from),
+                Err(ReadError::Pruned { .. }) if from < storable_size => from,
+                Err(ReadError::Gap { position }) if position.0.max(from) < storable_size => {
+                    position.0.max(from)
+                }
                 result => return Ok(result?),
             };
             let next =
                 self.history.list_present().into_iter().find(|range| range.end > absent_position);
             // Backfill may have closed the gap since that read.
             let gap_end = next.map_or(u64::MAX, |range| range.start.max(absent_position + 1));
-            search.end = gap_end.min(positions.end);
+            search.end = gap_end.min(positions.end).min(storable_size);
             if search.end <= from {
                 break;
             }

@@ -33,6 +33,12 @@ fn may_fill_page(entries: &[LogEntry]) -> bool {
 }
 
 impl StoredLog {
+    /// Returns the end of the last complete subtree. No store has a later entry, so a query that
+    /// needs one fails with the history's error for that entry, which tells whether to retry.
+    pub(crate) fn get_storable_size(&self) -> u64 {
+        self.history.count_subtrees() * SUBTREE_LENGTH
+    }
+
     fn read_header(&self, index: u64, root: Hash) -> Result<SubtreeHeader> {
         let verify = |bytes: Bytes| SubtreeHeader::verify(bytes.clone(), root).map(|_| bytes);
         let (node, name) = (NodeId::from_subtree(index), names::format_subtree(index, root));
@@ -80,9 +86,15 @@ impl StoredLog {
     /// Returns the entries at the nonempty `positions` of one subtree, or as many of the first as fit a page.
     pub(crate) fn read_positions(&self, positions: Range<u64>) -> Result<Vec<LogEntry>> {
         let count = (positions.end - positions.start) as usize;
+        let is_storable = positions.start < self.get_storable_size();
         match self.history.read_entry_page(Position(positions.start), count) {
             Ok(entries) if entries.len() == count || may_fill_page(&entries) => return Ok(entries),
             Err(error @ ReadError::Storage(_)) => return Err(error.into()),
+            Err(error) if !is_storable => return Err(error.into()),
+            Ok(entries) if !is_storable => {
+                let position = Position(positions.start + entries.len() as u64);
+                return Err(ReadError::Gap { position }.into());
+            }
             _ => {}
         }
         let mut entries =
@@ -122,7 +134,8 @@ impl StoredLog {
     /// Returns the root of the `2^level` entries before position `end`.
     fn read_node(&self, level: u32, end: u64) -> Result<Hash> {
         match self.history.read_node(level, end) {
-            Err(ReadError::Pruned { .. } | ReadError::Gap { .. }) if level < SUBTREE_LEVEL => {}
+            Err(ReadError::Pruned { .. } | ReadError::Gap { .. })
+                if level < SUBTREE_LEVEL && end <= self.get_storable_size() => {}
             result => return Ok(result?),
         }
         let (start, index) = (end - (1 << level), (end - 1) / SUBTREE_LENGTH);

@@ -2,7 +2,8 @@
 
 use std::num::NonZeroU64;
 
-use handoff_storage::SUBTREE_LENGTH;
+use handoff_storage::{ReadError, SUBTREE_LENGTH};
+use handoff_store::StoreError;
 use handoff_sync::ObjectStores;
 use handoff_types::*;
 
@@ -81,6 +82,30 @@ fn a_joiner_serves_from_the_store_and_restores_what_it_retains() {
     for position in (0..size).step_by(997) {
         assert_eq!(history.get_entry(Position(position)).unwrap(), build_entry(position));
     }
+}
+
+#[test]
+fn a_query_that_passes_the_stored_subtrees_fails_with_the_gap_that_follows_them() {
+    let size = SUBTREE_LENGTH + 100;
+    let (store, (disk, frontier)) = (create_directory(), create_disk(size, build_entry));
+    let archive = Node::open(&disk, &[build_config(&store)]);
+    archive.run_tasks_during(|| archive.wait_for_publication());
+    let joiner = Node::join(&archive, &frontier, &[build_config(&store)]);
+    joiner.prune_subtrees(1);
+    let entry = build_entry(SUBTREE_LENGTH + 50);
+    let errors = [
+        joiner.list_account_positions(entry.iter_accounts().nth(1).unwrap(), 0..size).err(),
+        joiner.find_position(&compute_id(&entry)).err(),
+        joiner.log.read_entry(entry.position).err(),
+        joiner.log.prove_inclusion(Position(0), entry.position.0).err(),
+    ];
+    for error in errors {
+        let Some(StoreError::Local(ReadError::Gap { position })) = error else {
+            panic!("{error:?}, expected a gap")
+        };
+        assert!((SUBTREE_LENGTH..size).contains(&position.0), "the gap is at {position}");
+    }
+    assert_eq!(joiner.log.read_entry(Position(7)).unwrap(), build_entry(7));
 }
 
 #[test]
