@@ -248,3 +248,14 @@ async fn connections_past_the_limit_are_refused_until_others_close() -> Result<(
     })
     .await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proof_for_a_size_past_the_end_of_the_log_is_not_found() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    cluster.commit_transfers(0..1).await?;
+    for path in ["/v1/receipts/0?log_size=2", "/v1/consistency-proof?old_size=1&new_size=2"] {
+        let response = cluster.send_request(&format!("GET {path}"), b"").await?;
+        assert_eq!(response.parse_json()?["code"], "not_found", "{path}: {}", response.body);
+    }
+    Ok(())
+}

@@ -222,6 +222,15 @@ impl Api {
         self.wait_for_history(position.next().0).await.map(|()| true)
     }
 
+    /// Like [`Api::wait_for_history`] for a `size` from the request's parameter `name`, which may
+    /// exceed the present log.
+    pub(super) async fn wait_for_requested_size(&self, name: &str, size: u64) -> Result<()> {
+        if size == 0 || self.locate_position(Position(size - 1)).await? {
+            return Ok(());
+        }
+        Err(Error::new(ErrorCode::NotFound, format!("{name} {size} is past the end of the log")))
+    }
+
     pub(super) async fn read_entry(self: &Arc<Self>, position: Position) -> Result<LogEntry> {
         if !self.locate_position(position).await? {
             let message = format!("position {position} is past the end of the log");

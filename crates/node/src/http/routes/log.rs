@@ -194,9 +194,10 @@ pub async fn get_receipt(
         return Err(describe_invalid_input("log_size", cause));
     }
     let entry = api.read_entry(position).await?;
+    api.wait_for_requested_size("log_size", query.log_size.unwrap_or(0)).await?;
     let checkpoint = api.wait_for_checkpoint(position.next().0).await?;
     let log_size = checkpoint.checkpoint.log_size;
-    api.wait_for_history(log_size.max(query.log_size.unwrap_or(0))).await?;
+    api.wait_for_history(log_size).await?;
     api.read_log(None, move |log| {
         let prove_inclusion = |size| log.prove_inclusion(position, size);
         let prove_prefix =
@@ -238,7 +239,7 @@ pub async fn get_consistency_proof(
         let cause = format!("{new_size} is less than old_size {old_size}");
         return Err(describe_invalid_input("new_size", cause));
     }
-    api.wait_for_history(new_size).await?;
+    api.wait_for_requested_size("new_size", new_size).await?;
     let proof = api.read_log(None, move |log| log.prove_consistency(old_size, new_size)).await?;
     Ok(Json(ConsistencyProof { proof }))
 }
