@@ -85,6 +85,14 @@ function parseNodeUrl(text: string): { url: string; headers: Record<string, stri
   return { url, headers: { authorization: `Basic ${base64.encode(credentials)}` } };
 }
 
+/** `fetch` removes the segments `.` and `..` in any encoding, and would request another route. */
+function buildStatePath(key: string): string {
+  if (["", ".", ".."].includes(key)) {
+    throw new RangeError(`the key ${JSON.stringify(key)} cannot be a segment of a URL's path`);
+  }
+  return `/v1/state/${encodeURIComponent(key)}`;
+}
+
 interface ErrorBody {
   code?: string;
   message?: string;
@@ -235,7 +243,7 @@ export class NodeClient {
 
   getStateProof(key: string, minPosition?: number): Promise<StateProof> {
     const query = minPosition === undefined ? "" : `?min_position=${minPosition}`;
-    return this.requestJson(`/v1/state/${encodeURIComponent(key)}/proof${query}`);
+    return this.requestJson(`${buildStatePath(key)}/proof${query}`);
   }
 
   async getConsistencyProof(oldSize: number, newSize: number): Promise<Hex[]> {
@@ -368,7 +376,7 @@ export class Client {
 
   /** Returns the present value of `key` in an application other than the ledger, without a proof. */
   async getStateValue(key: string): Promise<StateValue> {
-    return this.getJson(`/v1/state/${encodeURIComponent(key)}`);
+    return this.getJson(buildStatePath(key));
   }
 
   /** Returns the balance after exactly the entries below `logSize`. */

@@ -31,6 +31,16 @@ test("the light client refuses the proof of another key and an old checkpoint", 
   assert.equal((await client.fetchStateValue(proof.key, 0)).value, value);
 });
 
+test("a key that a URL cannot express is refused, and not reported as absent", async (context) => {
+  const client = createClient([await startServer(context, () => createError(404, "not_found"))]);
+  const lightClient = new handoff.LightClient(state, client, () => now_ms);
+  for (const key of ["", ".", ".."]) {
+    await assert.rejects(client.getStateValue(key), RangeError, key);
+    await assert.rejects(lightClient.fetchStateValue(key), RangeError, key);
+  }
+  await assert.rejects(client.getStateValue("..."), { code: "not_found" });
+});
+
 test("an application transaction is signed up to its limits", () => {
   const signBody = (options: handoff.ApplicationOptions) => {
     const body = handoff.buildApplicationBody(handoff.deriveAccount(seed), options);
