@@ -184,7 +184,8 @@ export class NodePool {
     const waitForWindow: Scheduler = async (node, startAttempt) => {
       // Without the shorter timeout, sustained overload would send each transaction after its expiry.
       const deadlineMs = startedAtMs + this.retryTimeoutMs / (isRetry ? 1 : 2);
-      await this.#queue.waitForTurn(isRetry, () => {
+      const retryKey = isRetry ? this.#describeCandidates(node, attempts) : undefined;
+      await this.#queue.waitForTurn(retryKey, () => {
         if (attempts.outcome !== undefined) return true;
         if (node.window.hasCapacity()) {
           isRetry = true;
@@ -200,6 +201,12 @@ export class NodePool {
       });
     };
     return this.#runRounds(operation, attempts, waitForWindow, () => false);
+  }
+
+  /** Returns the URLs of the nodes whose capacity ends the wait of `attempts` for `node`. */
+  #describeCandidates<T>(node: Node, attempts: Attempts<T>): string {
+    const candidates = this.#nodes.filter((other) => other === node || attempts.isCandidate(other));
+    return String(candidates.map(({ client }) => client.url).sort());
   }
 
   async #runRounds<T>(

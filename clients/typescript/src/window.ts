@@ -63,18 +63,30 @@ export class SendWindow {
   }
 }
 
-/** The attempts that wait for capacity in a window, in order of arrival. Retries come first. */
+/**
+ * The attempts that wait for capacity in a window, in order of arrival. Retries come first. A retry
+ * waits only behind those with the same candidates, so a closed window delays no attempt that
+ * another node can take.
+ */
 export class SendQueue {
-  readonly #retries = new Set<() => boolean>();
+  readonly #retries = new Map<string, Set<() => boolean>>();
   readonly #firstAttempts = new Set<() => boolean>();
   #timer: ReturnType<typeof setInterval> | undefined;
 
-  /** Calls `tryStart` whenever it is the first in the queue, until it returns true. */
-  async waitForTurn(isRetry: boolean, tryStart: () => boolean): Promise<void> {
+  /**
+   * Calls `tryStart` whenever it is the first in its queue, until it returns true. `retryKey`
+   * identifies the candidates of a retry, and is `undefined` for a first attempt.
+   */
+  async waitForTurn(retryKey: string | undefined, tryStart: () => boolean): Promise<void> {
     if (this.#timer === undefined && tryStart()) return;
     this.#timer ??= setInterval(this.#startAttempts.bind(this), CAPACITY_POLL_INTERVAL_MS);
+    let queue = this.#firstAttempts;
+    if (retryKey !== undefined) {
+      queue = this.#retries.get(retryKey) ?? new Set();
+      this.#retries.set(retryKey, queue);
+    }
     await new Promise<void>((resolve) => {
-      (isRetry ? this.#retries : this.#firstAttempts).add(() => {
+      queue.add(() => {
         const hasStarted = tryStart();
         if (hasStarted) resolve();
         return hasStarted;
@@ -83,13 +95,21 @@ export class SendQueue {
   }
 
   #startAttempts(): void {
-    for (const queue of [this.#retries, this.#firstAttempts]) {
-      for (const tryStart of queue) {
-        if (!tryStart()) return;
-        queue.delete(tryStart);
-      }
+    for (const [key, queue] of this.#retries) {
+      if (drainQueue(queue)) this.#retries.delete(key);
     }
-    clearInterval(this.#timer);
-    this.#timer = undefined;
+    if (drainQueue(this.#firstAttempts) && this.#retries.size === 0) {
+      clearInterval(this.#timer);
+      this.#timer = undefined;
+    }
   }
+}
+
+/** Starts the attempts of `queue` until one cannot start, and returns whether it is empty. */
+function drainQueue(queue: Set<() => boolean>): boolean {
+  for (const tryStart of queue) {
+    if (!tryStart()) return false;
+    queue.delete(tryStart);
+  }
+  return true;
 }

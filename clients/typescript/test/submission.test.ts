@@ -13,6 +13,7 @@ import {
 } from "../src/index.js";
 import { Reader, concatBytes, encodeInteger, encodeString } from "../src/encoding.js";
 import { readTransaction } from "../src/transaction.js";
+import { SendQueue } from "../src/window.js";
 import { getItem, transactionVectors } from "./fixtures.js";
 import { GENESIS_HASH, createClient, startServer } from "./mock-node.js";
 
@@ -191,6 +192,25 @@ test("the only node is not asked again before its retry time", async (context) =
   const decide = () => (timesMs.push(performance.now()) === 1 ? "overloaded" : undefined);
   await createClient([await startNode(context, decide, 400)]).submitTransaction(template);
   assert.ok(getItem(timesMs, 1) - getItem(timesMs, 0) >= 399, String(timesMs));
+});
+
+test("a retry without capacity delays only the retries with the same candidates", async () => {
+  const [queue, started] = [new SendQueue(), Array<string>()];
+  let isClosed = true;
+  const startAttempt = (name: string) => started.push(name) > 0;
+  const blocked = [
+    queue.waitForTurn("closed", () => !isClosed && startAttempt("blocked")),
+    queue.waitForTurn("closed", () => startAttempt("behind")),
+  ];
+  const others = Promise.all([
+    queue.waitForTurn(undefined, () => startAttempt("first attempt")),
+    queue.waitForTurn("closed,open", () => startAttempt("other retry")),
+  ]);
+  // The timeout ends the test if the others wait for the closed window.
+  await Promise.race([others, sleep(10_000, undefined, { ref: false })]);
+  isClosed = false;
+  await Promise.all(blocked);
+  assert.deepEqual(started, ["other retry", "first attempt", "blocked", "behind"]);
 });
 
 test("an asynchronous signer produces the transaction of the seed", async () => {

@@ -308,18 +308,18 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
     async fn run_attempts(&mut self, body: Bytes) -> Result<Commit, SubmitError> {
         let (mut responses, mut replacement) = (FuturesUnordered::new(), None);
         loop {
-            let is_retry = self.failed_node.is_some() && self.in_flight.is_empty();
-            if is_retry && replacement.is_none() && Instant::now() >= self.wake_at {
-                self.client.wait_for_capacity(self.refusals.get_refusing_nodes()).await;
-            }
-            let now = Instant::now();
             if self.refusals.get_last_error().is_some()
-                && self.in_flight.iter().all(|request| request.is_silent(now))
+                && self.in_flight.iter().all(|request| request.is_silent(Instant::now()))
             {
                 let silent_nodes = self.in_flight.iter().map(|request| &request.node);
                 self.refusals
                     .check_responsive_nodes(&self.client.state.lock().pool, silent_nodes)?;
             }
+            let is_retry = self.failed_node.is_some() && self.in_flight.is_empty();
+            if is_retry && replacement.is_none() && Instant::now() >= self.wake_at {
+                self.client.wait_for_capacity(self.refusals.get_refusing_nodes()).await;
+            }
+            let now = Instant::now();
             if let Some(node) = replacement.take().or_else(|| self.select_node(now)) {
                 let guard = self.client.state.lock().pool.start_request(&node, 1);
                 let (request, body) = (Request { node, started_at: now }, body.clone());

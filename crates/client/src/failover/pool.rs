@@ -67,8 +67,9 @@ impl Pool {
         self.nodes.iter().any(|node| !contains_node(excluded, node))
     }
 
-    pub fn iter_unavailable_nodes(&self) -> impl Iterator<Item = &Arc<Node>> {
-        self.nodes.iter().filter(|node| !node.is_available())
+    /// Yields the nodes that are unavailable or have no capacity.
+    pub fn iter_unusable_nodes(&self) -> impl Iterator<Item = &Arc<Node>> {
+        self.nodes.iter().filter(|node| !(node.is_available() && node.has_capacity()))
     }
 
     /// Returns whether a node is available, and neither `failed_node` nor `excluded`.

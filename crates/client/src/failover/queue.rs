@@ -1,13 +1,18 @@
 //! Where submissions wait: for one of the client's permits, and then for capacity in the
 //! [window](super::window) of a node. Both queues are in order of arrival, and retries come first.
+//! A retry that excludes some nodes waits only behind those that exclude the same ones, so a closed
+//! window delays no submission that another node can take.
 //!
 //! Eight transactions of a batch count as one submission. A waiting submission fails unsent, as
-//! `Unresolved` with `overloaded`, after half of the time to its expiry or to the timeout.
+//! `Unresolved` with `overloaded`, after half of the time to its expiry or to the timeout. Only
+//! the timeout applies to one that had expired before the call, which asks for its outcome.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use handoff_api::{ApiError, ErrorCode};
+use parking_lot::Mutex;
 use tokio::sync::{AcquireError, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -24,12 +29,29 @@ pub(super) struct Queues {
     first_attempts: Semaphore,
     /// The holder of the one permit is the next to send.
     attempts: Semaphore,
+    /// Like `attempts`, for each set of excluded nodes. A key has their sorted addresses in memory.
+    restricted_attempts: Mutex<HashMap<Vec<usize>, Weak<Semaphore>>>,
 }
 
 impl Default for Queues {
     fn default() -> Self {
         let [active_submissions, first_attempts, attempts] = [0, 1, 1].map(Semaphore::new);
-        Self { active_submissions, first_attempts, attempts }
+        Self { active_submissions, first_attempts, attempts, restricted_attempts: Mutex::default() }
+    }
+}
+
+impl Queues {
+    /// Returns the queue of the retries that exclude exactly `excluded`. It lasts while one waits.
+    fn get_restricted_queue(&self, excluded: &[Arc<Node>]) -> Arc<Semaphore> {
+        let mut key = Vec::from_iter(excluded.iter().map(|node| Arc::as_ptr(node).addr()));
+        key.sort_unstable();
+        let mut queues = self.restricted_attempts.lock();
+        queues.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let queue = Arc::new(Semaphore::new(1));
+            queues.retain(|_, other| other.strong_count() > 0);
+            queues.insert(key, Arc::downgrade(&queue));
+            queue
+        })
     }
 }
 
@@ -56,11 +78,16 @@ impl Client {
         deadline: Instant,
     ) -> Result<SemaphorePermit<'_>, SubmitError> {
         // Without this timeout, sustained overload would send each transaction after its expiry.
-        let lifetime = Duration::from_millis(expires_at_ms.saturating_sub(get_unix_time_ms()));
-        let queue_timeout = lifetime.min(deadline - Instant::now()) / 2;
+        let (now_ms, mut remaining_time) = (get_unix_time_ms(), deadline - Instant::now());
+        let elapsed_ms = self.timeout.saturating_sub(remaining_time).as_millis() as u64;
+        if expires_at_ms > now_ms.saturating_sub(elapsed_ms) {
+            let lifetime = Duration::from_millis(expires_at_ms.saturating_sub(now_ms));
+            remaining_time = remaining_time.min(lifetime);
+        }
+        let queue_timeout = remaining_time / 2;
         let acquisition = async {
             let permit = self.acquire_within_limit(permit_count).await;
-            if self.queues.first_attempts.available_permits() == 0 || !self.can_send_now(&[]) {
+            if self.queues.first_attempts.available_permits() == 0 || !self.can_send_now() {
                 let _turn = self.queues.first_attempts.acquire().await;
                 self.wait_for_capacity(&[]).await;
             }
@@ -75,17 +102,14 @@ impl Client {
         Ok(permit)
     }
 
-    fn can_send_now(&self, excluded: &[Arc<Node>]) -> bool {
-        self.queues.attempts.available_permits() > 0
-            && self.state.lock().pool.has_capacity(excluded)
+    fn can_send_now(&self) -> bool {
+        self.queues.attempts.available_permits() > 0 && self.state.lock().pool.has_capacity(&[])
     }
 
     /// Waits until a node that is not `excluded` has capacity for a request.
     pub(super) async fn wait_for_capacity(&self, excluded: &[Arc<Node>]) {
-        if self.can_send_now(excluded) {
-            return;
-        }
-        let _turn = self.queues.attempts.acquire().await;
+        let restricted = (!excluded.is_empty()).then(|| self.queues.get_restricted_queue(excluded));
+        let _turn = restricted.as_deref().unwrap_or(&self.queues.attempts).acquire().await;
         while !self.state.lock().pool.has_capacity(excluded) {
             sleep(CAPACITY_POLL_INTERVAL).await;
         }
@@ -94,8 +118,62 @@ impl Client {
 
 #[cfg(test)]
 mod tests {
-    use crate::Client;
+    use std::pin::pin;
+
+    use futures_util::FutureExt;
+    use handoff_types::Randomness;
+
+    use super::*;
+    use crate::failover::refusals::Refusals;
     use crate::node::MAX_CALLS_IN_FLIGHT;
+
+    const RETRY_AFTER: Duration = Duration::from_secs(2);
+
+    /// Returns a client and its nodes, of which the first has a closed window. No request is sent.
+    fn create_client(node_count: usize) -> (Client, Vec<Arc<Node>>) {
+        let urls = (0..node_count).map(|index| format!("http://node{index}.invalid"));
+        let client =
+            Client::with_genesis_hash(urls, Default::default()).expect("the URLs are valid");
+        let select_node = |_| client.state.lock().pool.select_any(&[]);
+        let nodes = Vec::from_iter((0..node_count).filter_map(select_node));
+        let mut randomness = Randomness::from_seed(1);
+        nodes[0].update_window(|window| window.record_refusals(1000, RETRY_AFTER, &mut randomness));
+        (client, nodes)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_retry_that_waits_for_a_closed_window_delays_no_submission_to_another_node() {
+        let (client, nodes) = create_client(3);
+        let mut retry = pin!(client.wait_for_capacity(&nodes[1..]));
+        assert!(retry.as_mut().now_or_never().is_none());
+        let first_attempt = client.acquire_permits(1, u64::MAX, Instant::now() + client.timeout);
+        assert!(first_attempt.now_or_never().is_some_and(|permit| permit.is_ok()));
+        assert!(client.wait_for_capacity(&nodes[2..]).now_or_never().is_some());
+        let started_at = Instant::now();
+        retry.await;
+        assert!(started_at.elapsed() >= RETRY_AFTER);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_closed_window_is_not_awaited_after_unknown_account() {
+        let (client, nodes) = create_client(2);
+        let (mut refusals, error) =
+            (Refusals::default(), ApiError::new(ErrorCode::UnknownAccount, "refused"));
+        refusals.record_error(&nodes[1], error.clone().into()).expect("the refusal is not final");
+        let result = refusals.check_responsive_nodes(&client.state.lock().pool, [].into_iter());
+        assert_eq!(result, Err(SubmitError::Unresolved(error.into())));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_transaction_that_had_expired_before_the_call_waits_past_its_expiry() {
+        for (expires_at_ms, expected) in [(1, true), (get_unix_time_ms() - 1, false)] {
+            let (client, _nodes) = create_client(1);
+            // The call began a minute ago, as for a batch behind others.
+            let deadline = Instant::now() + client.timeout - Duration::from_secs(60);
+            let result = client.acquire_permits(1, expires_at_ms, deadline).await;
+            assert_eq!(result.is_ok(), expected, "expires_at_ms is {expires_at_ms}");
+        }
+    }
 
     #[tokio::test]
     async fn the_limit_of_active_submissions_shrinks_with_the_node_list() {

@@ -82,14 +82,14 @@ impl Refusals {
         Some(retry_after.unwrap_or_default())
     }
 
-    /// Fails after `unknown_account` or `refused` if only `silent_nodes` and unavailable nodes are left to ask.
-    /// That refusal follows a read barrier, so they would repeat it.
+    /// Fails after `unknown_account` or `refused` if only `silent_nodes` and unavailable or overloaded
+    /// nodes are left to ask. That refusal follows a read barrier, so they would repeat it.
     pub fn check_responsive_nodes<'a>(
         &'a self,
         pool: &'a Pool,
         silent_nodes: impl Iterator<Item = &'a Arc<Node>>,
     ) -> Result<(), SubmitError> {
-        let excluded = silent_nodes.chain(pool.iter_unavailable_nodes()).chain(&self.failed_nodes);
+        let excluded = silent_nodes.chain(pool.iter_unusable_nodes()).chain(&self.failed_nodes);
         if let Some(refusal) = &self.last_refusal
             && matches!(refusal.get_code(), Some(ErrorCode::UnknownAccount | ErrorCode::Refused))
             && !pool.has_other_node(&Vec::from_iter(excluded.cloned()))
