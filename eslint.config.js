@@ -5,9 +5,9 @@ import typescript from "typescript-eslint";
 export default defineConfig(
   { ignores: ["**/dist/", "target/"] },
   {
-    files: ["crates/**/*.js"],
+    files: ["crates/**/*.js", "known_bugs/**/*.mjs"],
     extends: [eslint.configs.recommended],
-    // The type checker knows the browser's globals.
+    // The type checker knows the globals of the browser and of Node.js.
     rules: { "no-undef": "off" },
   },
   {

@@ -11,7 +11,7 @@ binary=target/release/handoff
   build_stages=(
     build-tests build-release install lint-rust build-old:{0.6.0,0.5.0,6d5550b,0.4.0,0.3.0}
     lint-crate:{benchmarks/consensus-comparison,benchmarks/dkg-comparison,benchmarks/state-comparison,benchmarks/wan-forwarder,fuzz}
-    build-planted-bugs build-clients packages minio python-environment lint-python journal-index links
+    build-planted-bugs build-known-bugs build-clients packages minio python-environment lint-python journal-index links
   )
   background_stages=(lint-shell planted-bugs)
   # The relayer's tests take as long as the Rust tests, and mostly wait.
@@ -20,9 +20,9 @@ binary=target/release/handoff
     clients:{deployment,unit,cluster} checker
     running-upgrade upgrade:0.5.0:{active,frozen,key_committed,switch,lagging}
     upgrade:0.4.0:{switch,lagging} upgrade:0.3.0:{key_committed,switch,lagging} upgrade:6d5550b:active
-    openapi clients:lint simd s3
+    openapi clients:lint lint-known-bugs simd s3
   )
-  scale_stages=(scale)
+  scale_stages=(scale known-bugs)
 }
 
 # Prints the build stages whose results the stage $1 uses.
@@ -35,6 +35,8 @@ list_prerequisites() {
     clients:deployment) echo build-release build-clients packages ;;
     clients:*) echo build-release build-clients ;;
     openapi | scale) echo build-release ;;
+    lint-known-bugs) echo build-known-bugs build-clients ;;
+    known-bugs) echo build-known-bugs build-release build-clients build-old:0.5.0 packages minio ;;
     checker) echo build-release python-environment ;;
     running-upgrade) echo build-release build-old:0.6.0 ;;
     upgrade:*) echo build-release python-environment "build-old:$(cut -d : -f 2 <<<"$1")" ;;
@@ -78,6 +80,10 @@ run_build_planted_bugs() {
 
 run_planted_bugs() {
   nice -n 19 crates/simulator/planted_bugs/run.sh
+}
+
+run_build_known_bugs() {
+  known_bugs/build.sh
 }
 
 run_install() {
@@ -124,6 +130,19 @@ run_lint_python() {
   ruff format --check
   ruff check
   mypy
+}
+
+run_lint_known_bugs() {
+  PATH=$PWD/target/known-bugs/venv/bin:$PWD/node_modules/.bin:$PATH
+  eslint known_bugs
+  prettier --check known_bugs/*/*.mjs
+  tsc --project known_bugs
+  rustfmt --edition 2024 --check known_bugs/harness/*/src/main.rs
+  cd known_bugs || return
+  ruff format --check
+  ruff check
+  mypy
+  python run.py --list
 }
 
 run_journal_index() {
@@ -180,4 +199,15 @@ run_scale() {
     return
   fi
   target/release/handoff-bench run scenarios/correctness.toml --report target/correctness.json --directory "$TMPDIR"
+}
+
+run_known_bugs() {
+  if ((EUID != 0 || $(nproc) < 16)) || ! unshare --net --pid --fork --mount-proc true; then
+    echo "NOTE: the known bugs did not run, because they need root, namespaces and 16 cores"
+    return
+  fi
+  { apt-get update -qq && apt-get install -y -qq --no-install-recommends bindfs iproute2 libfaketime nftables strace; } ||
+    echo "NOTE: the installation of packages failed, so the set-up of the known bugs that use them can fail"
+  target/known-bugs/venv/bin/python known_bugs/run.py --jobs $(($(nproc) / 3)) --timeout-s 400 --total-timeout-s 690 \
+    --exclude account_query_fails_without_merged_indexes
 }

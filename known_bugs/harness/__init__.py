@@ -1,0 +1,1 @@
+"""The networks of processes that the scripts of the open bugs run."""
