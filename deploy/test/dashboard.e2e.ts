@@ -22,8 +22,11 @@ const DASHBOARD = JSON.parse(
   readFileSync(new URL("../../grafana-dashboard.json", import.meta.url), "utf8"),
 ) as Dashboard;
 
+/** No other test binds this loopback address or connects from it, so a free port of it stays free. */
+const PROMETHEUS_HOST = "127.0.90.90";
+
 async function findFreePort(): Promise<number> {
-  const server = createServer().listen(0, "127.0.0.1");
+  const server = createServer().listen(0, PROMETHEUS_HOST);
   await once(server, "listening");
   const { port } = server.address() as AddressInfo;
   await once(server.close(), "close");
@@ -32,7 +35,7 @@ async function findFreePort(): Promise<number> {
 
 /** Returns the URL of a Prometheus that scrapes `nodeUrls`. */
 async function startPrometheus(context: TestContext, nodeUrls: string[]): Promise<string> {
-  const address = `127.0.0.1:${await findFreePort()}`;
+  const address = `${PROMETHEUS_HOST}:${await findFreePort()}`;
   const targets = nodeUrls.map((url) => new URL(url).host);
   const job = { job_name: "handoff", scrape_interval: "1s", static_configs: [{ targets }] };
   // Prometheus opens its storage after it begins to listen.
