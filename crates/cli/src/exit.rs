@@ -1,6 +1,6 @@
 //! Exit codes. Their numbers and names are stable. Code 2 is a usage error, which clap reports.
 
-use handoff_client::api::ErrorCode;
+use handoff_client::api::{Commit, ErrorCode};
 use handoff_client::verifier::{Replacement, VerifyError};
 use handoff_client::{AuditError, ClientError, LightClientError, SubmitError};
 use handoff_node::NodeError;
@@ -39,6 +39,13 @@ impl Exit {
     pub fn create_error(self, message: impl ToString) -> anyhow::Error {
         Failure { exit: self, message: message.to_string() }.into()
     }
+}
+
+/// Returns the cause of [`Exit::Rejected`] for `commit`, or `None` if its transaction succeeded.
+pub fn describe_rejection(commit: &Commit) -> Option<String> {
+    let result = commit.result.as_ref().filter(|result| !result.is_success());
+    let code = result.map(|result| format!("the application returned code {}", result.get_code()));
+    commit.reason.map(|reason| reason.to_string()).or(code)
 }
 
 fn classify_request_error(error: &ClientError) -> Exit {

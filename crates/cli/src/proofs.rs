@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::checkpoint_wait::{CHECKPOINT_TIMEOUT, RETRY_INTERVAL};
-use crate::exit::{Exit, find_replacement};
+use crate::exit::{Exit, describe_rejection, find_replacement};
 use crate::light_client::{Providers, report_uncompared};
 use crate::nodes::Nodes;
 use crate::output::{Output, print_progress};
@@ -341,7 +341,7 @@ impl Verify {
         result["verified_with_epoch"] = json!(receipt.checkpoint.epoch);
         result["statement_hash"] = json!(state.current.statement_hash);
         output.print_result(&result)?;
-        receipt.entry.commit.reason.map_or(Ok(()), |reason| {
+        describe_rejection(&receipt.entry.commit).map_or(Ok(()), |reason| {
             let message =
                 format!("the receipt is valid, but its transaction was rejected: {reason}");
             Err(Exit::Rejected.create_error(message))

@@ -32,6 +32,13 @@ async fn a_chain_of_the_store_is_checked_exported_and_recovered() -> Result<()> 
     assert_eq!(run_command(directory, &write)?["result"], json!({ "code": 0, "data": "0000" }));
     let error = run_command(directory, &write).err().context("the requirement was met twice")?;
     assert!(error.to_string().contains("the application returned code 1"), "{error}");
+    for (position, expected_code) in [(0, 0), (1, 5)] {
+        let file = format!("receipt-{position}.json");
+        run_command(directory, &format!("receipt {position} --output {file} --node {url}"))?;
+        let arguments = ["verify", &file, "--genesis", "../../genesis.json"];
+        let output = Command::new(PROGRAM).current_dir(directory).args(arguments).output()?;
+        assert_eq!(output.status.code(), Some(expected_code), "{output:?}");
+    }
     cluster.wait_for_handoffs(1).await?;
     for (key, expected) in [("greeting", json!("hello")), ("a/b?%ü", Value::Null)] {
         let arguments = format!("verify-state {key} --node {url} --genesis ../../genesis.json");

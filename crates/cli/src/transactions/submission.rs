@@ -14,7 +14,7 @@ use handoff_types::{ChainId, Transaction, TransactionId};
 use serde_json::json;
 use tokio::sync::Semaphore;
 
-use crate::exit::{Exit, ReportedFailure, classify_error};
+use crate::exit::{Exit, ReportedFailure, classify_error, describe_rejection};
 use crate::output::{InputResult, Output, print_progress};
 
 /// How long after its expiry a transaction's outcome is still awaited.
@@ -31,16 +31,10 @@ fn report_outcome(
     let position = result.as_ref().ok().map(|commit| commit.position);
     let (value, error) = match result {
         Ok(commit) => {
-            let describe_rejection = |reason| {
+            let create_error = |reason| {
                 Exit::Rejected.create_error(format!("transaction {id} was rejected: {reason}"))
             };
-            let result = commit.result.as_ref().filter(|result| !result.is_success());
-            let code =
-                result.map(|result| format!("the application returned code {}", result.get_code()));
-            (
-                json!(commit),
-                commit.reason.map(|reason| reason.to_string()).or(code).map(describe_rejection),
-            )
+            (json!(commit), describe_rejection(&commit).map(create_error))
         }
         Err(error) => {
             let error = anyhow::Error::new(error).context(format!("transaction {id}"));
