@@ -148,11 +148,18 @@ pub struct VerifyBalance {
 impl VerifyBalance {
     pub async fn run_command(self, output: &Output) -> Result<()> {
         let fetch_balance = async |client: &mut LightClient| {
+            let chain_id = client.get_state().chain_id;
             let fetch_proof = async |position| client.fetch_balance(&self.account, position).await;
             let read_log_size =
                 async |node: &NodeClient| Ok(node.get_balance(&self.account, None).await?.log_size);
-            wait_for_state_proof(&self.providers, self.min_position, fetch_proof, read_log_size)
-                .await
+            wait_for_state_proof(
+                &self.providers,
+                chain_id,
+                self.min_position,
+                fetch_proof,
+                read_log_size,
+            )
+            .await
         };
         let (proof, uncompared_providers) =
             self.trust.run_light_client(&self.providers, fetch_balance).await?;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use handoff_client::api::ErrorCode;
 use handoff_client::{ClientError, LightClientError, NodeClient};
-use handoff_types::Position;
+use handoff_types::{ChainId, Position};
 
 use crate::light_client::Providers;
 use crate::nodes::NodeList;
@@ -18,10 +18,20 @@ pub const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// otherwise require a later checkpoint. `read_log_size` returns the log size of the present state.
 pub async fn wait_for_state_proof<T>(
     providers: &Providers,
+    chain_id: ChainId,
     mut min_position: Option<Position>,
     mut fetch_proof: impl AsyncFnMut(Option<Position>) -> Result<T, LightClientError>,
     read_log_size: impl AsyncFn(&NodeClient) -> Result<u64, ClientError>,
 ) -> Result<T, LightClientError> {
+    // A trusted state has no genesis hash. Another chain's size would select a checkpoint from before
+    // the request, or one that never follows.
+    let read_log_size = async |node: &NodeClient| match node.get_status().await?.chain_id {
+        actual if actual == chain_id => read_log_size(node).await,
+        actual => {
+            let cause = format!("its chain id is {actual}, expected {chain_id}");
+            Err(ClientError::InvalidResponse { url: node.get_url().into(), status: 200, cause })
+        }
+    };
     let started_at = Instant::now();
     loop {
         let proof_error = match fetch_proof(min_position).await {
@@ -33,7 +43,6 @@ pub async fn wait_for_state_proof<T>(
             }
             result => return result,
         };
-        // The size only selects a checkpoint, which is verified, so it needs no genesis hash.
         let nodes = NodeList(providers.nodes.create_linked_clients()?);
         // This read fails if the chain has stopped, and then no checkpoint follows.
         let log_size = match nodes.query(&read_log_size).await {

@@ -40,11 +40,18 @@ pub struct VerifyState {
 impl VerifyState {
     pub async fn run_command(self, output: &Output) -> Result<()> {
         let fetch_value = async |client: &mut LightClient| {
+            let chain_id = client.get_state().chain_id;
             let fetch_proof = async |position| client.fetch_state_value(&self.key, position).await;
             let read_log_size =
                 async |node: &NodeClient| Ok(node.get_state_value(&self.key).await?.log_size);
-            wait_for_state_proof(&self.providers, self.min_position, fetch_proof, read_log_size)
-                .await
+            wait_for_state_proof(
+                &self.providers,
+                chain_id,
+                self.min_position,
+                fetch_proof,
+                read_log_size,
+            )
+            .await
         };
         let (VerifiedValue { value, checkpoint }, uncompared_providers) =
             self.trust.run_light_client(&self.providers, fetch_value).await?;

@@ -8,7 +8,8 @@ use handoff_client::api::ErrorCode;
 use handoff_client::{Client, SubmitError};
 use handoff_devnet::{CONFIG_FILE, Signal};
 use handoff_node::files::Config;
-use handoff_types::{Epoch, Parameters, Position};
+use handoff_types::{ChainId, Epoch, Parameters, Position};
+use serde_json::json;
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -351,6 +352,30 @@ async fn verify_balance_waits_for_a_checkpoint_while_one_node_fails() -> Result<
     for nonce in 0..2 {
         cluster.commit_transfers(nonce..nonce + 1).await?;
         run_command(cluster.directory.path(), &arguments, 0).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_balance_ignores_the_log_size_of_another_chain() -> Result<()> {
+    let parameters = Parameters { checkpoint_interval_ms: 10_000, ..Default::default() };
+    let cluster = Cluster::start_with_parameters(parameters).await?;
+    let (account, node) = (KEYS.derive_load_key(1).get_public_key(), cluster.get_node(0));
+    let mut status = node.get_status().await?;
+    status.chain_id = ChainId::from_name("other");
+    let balance = json!({ "account": account, "balance": "0", "log_size": 1 });
+    let other_url = start_static_routes(vec![
+        ("/v1/status", serde_json::to_string(&status)?),
+        (format!("/v1/accounts/{account}/balance").leak(), balance.to_string()),
+    ])
+    .await?;
+    let urls = format!("{other_url},{}", node.get_url());
+    let arguments = format!("verify-balance {account} --genesis genesis.json --node {urls}");
+    // The second transfer commits just after a checkpoint.
+    for nonce in 0..2 {
+        let position = cluster.commit_transfers(nonce..nonce + 1).await?[0].position;
+        let result = run_command(cluster.directory.path(), &arguments, 0).await?;
+        assert_eq!(result["log_size"], position.next().0);
     }
     Ok(())
 }
