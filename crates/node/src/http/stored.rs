@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use handoff_api::ErrorCode;
 use handoff_chain::Snapshot;
-use handoff_storage::{AccountPage, ReadError, SUBTREE_LENGTH};
+use handoff_storage::{AccountPage, ReadError};
 use handoff_store::{StoreError, StoredLog};
 use handoff_types::{AccountId, Epoch, Hash, LogEntry, Position, TransactionId};
 
@@ -151,12 +151,6 @@ pub(super) fn is_absent_locally<T>(result: &LogResult<T>) -> bool {
     matches!(result, Err(StoreError::Local(ReadError::Pruned { .. } | ReadError::Gap { .. })))
 }
 
-/// Whether `result` needs a subtree that no store can have. A node that only lacks the root of a
-/// complete one fetches it from a peer, so its error must be retryable, which `pruned` is not.
-fn is_in_incomplete_subtree<T>(result: &LogResult<T>, subtree_count: u64) -> bool {
-    matches!(result, Err(StoreError::Untrusted { position }) if position / SUBTREE_LENGTH >= subtree_count)
-}
-
 impl Api {
     /// Runs `query` on the local history alone.
     pub(super) async fn read_local_log<T: Send + 'static>(
@@ -198,17 +192,13 @@ impl Api {
         }
     }
 
-    /// Prefers the result of the stores, unless no store could have the entries.
+    /// Prefers the result of the stores, whose error describes the entry at which the query stopped.
     pub(super) fn select_log_result<T>(
         &self,
         local: LogResult<T>,
         stored: Option<LogResult<T>>,
     ) -> Result<T> {
-        let history = &self.node.storage.history;
-        let result = stored
-            .filter(|stored| !is_in_incomplete_subtree(stored, history.count_subtrees()))
-            .unwrap_or(local);
-        result.map_err(|error| {
+        stored.unwrap_or(local).map_err(|error| {
             Error::from(error).classify_gap(&self.node.latest.sync_status.borrow())
         })
     }
@@ -228,14 +218,11 @@ impl Api {
 
 #[cfg(test)]
 mod tests {
-    use super::{Error, ErrorCode, SUBTREE_LENGTH, StoreError, is_in_incomplete_subtree};
+    use super::{Error, ErrorCode, StoreError};
 
     #[test]
     fn a_root_that_a_new_disk_has_yet_to_fetch_is_a_temporary_error() {
-        let create_error = |index| StoreError::Untrusted { position: index * SUBTREE_LENGTH };
-        let actual =
-            [1, 2].map(|index| is_in_incomplete_subtree::<()>(&Err(create_error(index)), 2));
-        assert_eq!(actual, [false, true]);
-        assert_eq!(Error::from(create_error(1)).0.code, ErrorCode::HistoryUnavailable);
+        let error = Error::from(StoreError::Untrusted { position: 0 });
+        assert_eq!(error.0.code, ErrorCode::HistoryUnavailable);
     }
 }
