@@ -25,3 +25,15 @@ export function parseAccount(text: string, name = "account"): Hex {
   }
   return bytesToHex(bytes);
 }
+
+/** 64 zeros are a common placeholder, so only the checksummed form selects the fee account. */
+export function parseRecipient(text: string): Hex {
+  if (/^0{64}$/.test(text.trim())) {
+    throw new VerificationError(
+      "malformed",
+      "nobody can spend from the all-zero account; to destroy the amount, pass " +
+        formatChecksummedAccount(text.trim()),
+    );
+  }
+  return parseAccount(text, "recipient");
+}

@@ -3,7 +3,7 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 
-import { parseAccount } from "./account.js";
+import { parseRecipient } from "./account.js";
 import { isDialableAddress } from "./address.js";
 import {
   type Hex,
@@ -414,7 +414,7 @@ export function buildTransferBody(sender: Hex, options: TransferOptions): Transa
   encodeInteger("amount", amount, 16);
   const action: Action = {
     type: "transfer",
-    recipient: parseAccount(recipient, "recipient"),
+    recipient: parseRecipient(recipient),
     amount: String(amount),
     reference,
   };

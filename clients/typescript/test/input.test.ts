@@ -70,3 +70,11 @@ test("a nonce that a number has rounded is not signed", () => {
   const options = { recipient: ACCOUNT, amount: 1n, nonce: (2 ** 60) as unknown as bigint };
   assert.throws(() => signTransfer(CHAIN_ID, SEED, options), { code: "malformed" });
 });
+
+test("a transfer to the all-zero account needs its checksummed form", () => {
+  const zeros = "0".repeat(64);
+  const signFor = (recipient: string) => signTransfer(CHAIN_ID, SEED, { recipient, amount: 1n });
+  assert.throws(() => signFor(` ${zeros}\n`), { code: "malformed", message: /all-zero/ });
+  const { action } = signFor(formatChecksummedAccount(zeros)).body;
+  assert.deepEqual(action, { type: "transfer", recipient: zeros, amount: "1", reference: "" });
+});
