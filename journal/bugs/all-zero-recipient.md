@@ -3,7 +3,7 @@
 A model tester passed 64 zeros, a common placeholder, as the recipient. That is the fee account, from which nobody can spend.
 
 **Fix.** `transfer` takes that account only in its checksummed form, which the error prints. A warning would arrive with the loss, and a new option is unnecessary.
-The ledger and the SDKs still accept it.
+TypeScript got [the same rule](../measurements/verdicts-on-documented-limits.md#the-all-zero-account-as-a-recipient) later.
 
 **Test.** `a_transfer_to_the_all_zero_account_needs_its_checksummed_form`.
 

@@ -120,6 +120,8 @@ async fn a_standby_takes_over_on_command_and_when_the_active_node_is_killed_or_p
     assert_eq!(nodes["nodes"].as_array().map(Vec::len), Some(2));
     setup.wait_for_active(&standby).await?;
     setup.wait_for_standby(&primary).await?;
+    // A script repeats the command after exit code 4, which the lease may have preceded.
+    run_command(&standby.directory, "signer promote", 0).await?;
 
     kill_node(&standby).await?;
     setup.wait_for_active(&primary).await?;
