@@ -4,12 +4,15 @@
 //! next job only after that. A result that contradicts the stored log stops the node instead, before
 //! any of it is acknowledged or journaled.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_chain::{Chain, ChainReader, ExecutedBlock};
 use handoff_storage::{Conflict, Storage, StorageError};
-use handoff_types::{Block, EpochState, ProtocolVersion, VersionRange};
+use handoff_types::{
+    Block, Epoch, EpochState, Feature, HandoffStatement, Hash, ProtocolVersion, VersionRange,
+};
 
 use crate::{Actor, EngineError, ExecutorInput, Host, KeysInput, ReplicaInput};
 
@@ -38,12 +41,24 @@ pub(crate) struct Executor {
     activated_version: Option<ProtocolVersion>,
 }
 
+fn iter_statements(chain: &Chain) -> impl Iterator<Item = &HandoffStatement> {
+    let summaries = chain.iter_epoch_summaries(Epoch(1));
+    summaries.filter_map(|summary| Some(&summary.handoff.as_ref()?.statement))
+}
+
+/// Lists the size and the root of the log that each handoff of `chain` signs.
+fn list_handoff_logs(chain: &Chain) -> Vec<(u64, Hash)> {
+    iter_statements(chain).map(|statement| (statement.log_size, statement.log_root)).collect()
+}
+
 impl Executor {
     pub fn new(
         chain: Chain,
         storage: Storage,
         versions: VersionRange,
     ) -> Result<Self, StorageError> {
+        storage.history.remove_trailing_frontier(chain.get_log_size())?;
+        storage.history.release_prefixes(&list_handoff_logs(&chain))?;
         let initial_history_size = storage.history.get_stored_size();
         let mut executor =
             Self { chain, storage, initial_history_size, versions, activated_version: None };
@@ -79,22 +94,34 @@ impl Executor {
                 .record_conflict(Conflict::ShorterLog { executed_size, checkpoint }));
         }
         self.storage.history.compare_frontier(chain.get_frontier())?;
-        if chain.get_view().lineage.get_number() > 0 && log_size > self.initial_history_size {
-            self.mark_unexecuted_entries()?;
-        }
+        self.storage.history.mark_unproven(self.find_unproven_positions(&chain))?;
+        let mut logs = list_handoff_logs(&chain);
+        logs.push((log_size, chain.get_frontier().compute_root()));
+        self.storage.history.release_prefixes(&logs)?;
         self.chain = chain;
         Ok(())
     }
 
-    /// Marks as unproven what an earlier run has stored above the executed log. A recovery may have
-    /// discarded those entries, and a frontier beyond them does not show that.
-    fn mark_unexecuted_entries(&self) -> Result<(), StorageError> {
-        let (history, executed_size) = (&self.storage.history, self.chain.get_log_size());
-        let stored = history.list_stored().into_iter().find(|range| range.end > executed_size);
-        stored
-            .map(|range| range.start.max(executed_size)..self.initial_history_size)
-            .filter(|positions| !positions.is_empty())
-            .map_or(Ok(()), |positions| history.mark_unproven(positions))
+    /// Returns the positions below the log of the later `chain` whose stored entries a recovery may
+    /// have discarded. A frontier beyond a gap does not show that.
+    fn find_unproven_positions(&self, chain: &Chain) -> Range<u64> {
+        let (view, executed_size) = (self.chain.get_view(), self.chain.get_log_size());
+        let end = self.initial_history_size.clamp(executed_size, chain.get_log_size());
+        let pairs = iter_statements(&self.chain).zip(iter_statements(chain));
+        let last_shared = pairs.take_while(|(own, other)| own == other).last();
+        let (shared_epoch, shared_size) =
+            last_shared.map_or((Epoch(0), 0), |(shared, _)| (shared.epoch, shared.log_size));
+        // A recovery by release 0.5.0 or earlier began no generation, so only the handoffs show it.
+        if shared_epoch < view.get_epoch()
+            || !view.protocol_version.has_feature(Feature::StatementVoteDomain)
+        {
+            return shared_size..end;
+        }
+        // The lineage shows whether the executed log is discarded, but not whether later entries are.
+        let history = &self.storage.history;
+        let may_be_discarded = chain.get_view().lineage.get_number() > 0
+            || history.find_first_unproven(executed_size.saturating_sub(1)..u64::MAX).is_some();
+        executed_size..if may_be_discarded { end } else { executed_size }
     }
 }
 

@@ -95,6 +95,7 @@ impl StoppedNode {
             journaled,
             randomness,
         )?;
+        storage.assume_executed_log(chain.get_log_size())?;
         let initial_checkpoint = initial_state.map(|state| state.compute_checkpoint());
         Ok(Self { config, genesis, storage, recovered, chain, initial_checkpoint, opened_at })
     }
@@ -461,10 +462,7 @@ impl StoppedNode {
             self.check_reported_heads(plan)?;
             write_json(&plan_hash_path, &plan.summary.plan_hash, WriteMode::Replace)?;
             self.write_replaced_locks(report, plan)?;
-            match plan.find_unproven_positions(report) {
-                Some(positions) => self.storage.history.mark_unproven(positions)?,
-                None => self.storage.history.release_unproven()?,
-            }
+            self.storage.history.store_unproven(plan.find_unproven_positions(report))?;
             if applied_plan.as_ref().is_some_and(|plan| !plan.is_attested()) {
                 self.storage.write_applied_plan(applied_plan.as_ref())?;
             }
@@ -487,8 +485,11 @@ impl StoppedNode {
         self.storage.write_applied_plan(applied_plan.as_ref())?;
         restore_owner(&self.config)?;
         if let Some(log_size) = plan.find_kept_log_size(report) {
+            // A conflict may date from after an interrupted application, and its record is removed next.
+            self.storage.history.store_unproven(plan.find_unproven_positions(report))?;
             // The history may be ahead of every reported state.
-            self.storage.discard_log_for_plan(log_size, self.chain.get_log_size())?;
+            let (executed_size, logs) = (self.chain.get_log_size(), plan.list_handoff_logs());
+            self.storage.discard_log_for_plan(log_size, executed_size, &logs)?;
             restore_owner(&self.config)?;
         }
         // A counter from a lost epoch would make every later start count as restored.

@@ -1,7 +1,7 @@
 //! What a node and `handoff recover` tell each other, apart from the safety record.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_types::{Epoch, Lineage, PublicKey, Round, SafetyRecord};
+use handoff_types::{Epoch, Hash, Lineage, PublicKey, Round, SafetyRecord};
 
 use crate::frame::Format;
 use crate::volume::Volume;
@@ -112,16 +112,45 @@ impl Storage {
         self.volume.remove_file_durably(conflict::PATH)
     }
 
+    /// Makes the history serve what it would if a plan continued from the executed log of this stopped
+    /// node, which has `executed_size` entries. It writes nothing until [`History::store_unproven`].
+    ///
+    /// [`History::store_unproven`]: crate::History::store_unproven
+    pub fn assume_executed_log(&self, executed_size: u64) -> Result<(), StorageError> {
+        match self.check_conflict() {
+            // After a snapshot, the conflicting entry may also be one below the executed log.
+            Err(StorageError::Conflict(_)) => self.history.distrust_entries()?,
+            result => result?,
+        }
+        let replay_start = self.snapshots.read_log_size()?.max(self.history.get_stored_size());
+        self.history.trust_executed_log(replay_start.min(executed_size)..executed_size);
+        Ok(())
+    }
+
+    /// Returns the highest size among `logs` at which the history has the same root, or 0.
+    fn find_signed_size(&self, logs: &[(u64, Hash)]) -> Result<u64, StorageError> {
+        for &(size, root) in logs.iter().rev() {
+            if self.history.compute_root(size)? == Some(root) {
+                return Ok(size);
+            }
+        }
+        Ok(0)
+    }
+
     /// Removes the entries that a recovery plan with a log of `plan_size` entries discards, on a node
-    /// that has executed `executed_size` entries.
+    /// that has executed `executed_size` entries. `handoff_logs` are the sizes and roots that the
+    /// plan's handoffs sign, in order.
     pub fn discard_log_for_plan(
         &self,
         plan_size: u64,
         executed_size: u64,
+        handoff_logs: &[(u64, Hash)],
     ) -> Result<(), StorageError> {
         self.discard_log_from(match self.check_conflict() {
-            // The conflicting entry may be any that the node has not executed.
-            Err(StorageError::Conflict(_)) => executed_size,
+            // The conflicting entry may be any that the node has not executed, and no handoff signs.
+            Err(StorageError::Conflict(_)) => {
+                self.find_signed_size(handoff_logs)?.max(executed_size)
+            }
             // The node is ahead of the plan only if it has run since an interrupted application.
             result => result.map(|()| plan_size.max(executed_size))?,
         })

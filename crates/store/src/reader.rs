@@ -164,8 +164,7 @@ impl StoredLog {
         if position >= size || size > self.history.get_size() {
             return Err(ReadError::PastEnd { position: Position(position), size }.into());
         }
-        match self.history.get_unproven_positions().filter(|unproven| unproven.contains(&position))
-        {
+        match self.history.find_first_unproven(position..position + 1) {
             Some(_) => Err(ReadError::Gap { position: Position(position) }.into()),
             None => Ok(()),
         }

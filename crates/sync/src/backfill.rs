@@ -148,6 +148,7 @@ impl Backfill {
             && self.missing_blobs.is_empty()
             && !self.has_unsynced_pages
             && !history.has_unchecked_files()
+            && history.find_first_unproven(first_retained.0..u64::MAX).is_none()
             && !self.subtrees.expects_pages()
             && (gaps.is_empty() || has_pruned_peers);
         let start = if has_pruned_peers { Position(gaps[0].positions.end) } else { first_retained };
@@ -234,6 +235,8 @@ impl Backfill {
             self.storage.journal.check_files()?;
             self.scrubber.run_step()?;
             self.subtrees.scrub_batch(now)?;
+            // Pruning and the end of a read error can release a range too.
+            self.storage.history.release_unproven()?;
         }
         self.storage.history.check_cataloged_files()?;
         self.subtrees.scan_new_subtrees(now)?;

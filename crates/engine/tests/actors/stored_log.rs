@@ -1,8 +1,11 @@
 //! What the actors do with a data directory from an earlier run.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use handoff_consensus::{Certificates, ConsensusMessage};
 use handoff_engine::*;
-use handoff_ledger::testing::{TestChain, derive_keys};
+use handoff_ledger::testing::{TestChain, build_transfer, derive_keys};
 use handoff_signer::Signer;
 use handoff_storage::{MemoryDisk, Storage, StorageError};
 use handoff_types::*;
@@ -34,6 +37,79 @@ fn a_state_with_a_different_or_shorter_log_is_not_installed() {
         assert_stopped(actors.executor.handle_input(input, host), &chain, &disk);
         assert!(host.inputs.is_empty());
     }
+}
+
+/// Starts a node on `disk`, and installs the state of `chain`. Returns the positions that it then serves.
+fn install_state(disk: &MemoryDisk, chain: TestChain) -> Vec<Range<u64>> {
+    let Engine { mut actors, storage } = start_engine(&chain, disk).unwrap();
+    let frontier = chain.ledger.get_frontier().clone();
+    let input = ExecutorInput::Install(Box::new(chain.ledger));
+    actors.executor.handle_input(input, &mut RecordingHost::default()).unwrap();
+    storage.history.skip_to(&frontier).unwrap();
+    storage.history.list_present()
+}
+
+/// Commits transfers of `amount` until the log has `log_size` entries.
+fn extend_log(mut chain: TestChain, amount: u128, log_size: u64) -> TestChain {
+    while chain.ledger.get_log_size() < log_size {
+        chain.commit_action(5, build_transfer(6, amount));
+    }
+    chain
+}
+
+#[test]
+fn a_state_beyond_a_gap_withholds_the_entries_that_a_recovery_without_a_generation_can_discard() {
+    let cases = [(ProtocolVersion::V4, 2, 0..1), (ProtocolVersion::V5, 1, 0..3)];
+    for (version, amount, expected) in cases {
+        let build_log = |amount, log_size| {
+            let mut chain = build_chain(&[]);
+            chain.protocol_version = version;
+            let mut chain = extend_log(chain, 1, 1);
+            chain.finish_epoch();
+            extend_log(chain, amount, log_size)
+        };
+        let own_chain = build_log(1, 3);
+        let disk = build_disk(&own_chain, own_chain.history.len());
+        assert_eq!(install_state(&disk, build_log(amount, 8)), [expected]);
+    }
+}
+
+#[test]
+fn a_handoff_proves_the_entries_of_a_node_that_has_lost_its_state() {
+    let mut chain = build_chain(&[1, 1, 1]);
+    chain.commit_generation(1);
+    chain.finish_epoch();
+    let chain = extend_log(chain, 1, 5);
+    assert_eq!(install_state(&build_disk(&chain, 0), extend_log(chain, 1, 16)), [0..3; 1]);
+}
+
+#[test]
+fn a_state_in_a_gap_releases_no_discarded_entry_before_that_gap() {
+    let mut chain = build_chain_with_handoff(1, 1);
+    let build_discarded = |log_size| extend_log(build_chain_with_handoff(1, 1), 2, log_size);
+    let disk = build_disk(&build_discarded(3), chain.history.len());
+    let discarded = build_discarded(20);
+    let history = Storage::open(Arc::new(disk.clone())).unwrap().0.history;
+    let (_, last) = discarded.history.last().unwrap();
+    history.skip_to(build_discarded(19).ledger.get_frontier()).unwrap();
+    history.append(&last.entries, &last.ids, &last.leaf_hashes).unwrap();
+    chain.commit_generation(1);
+    assert_eq!(install_state(&disk, extend_log(chain, 1, 8)), [0..1; 1]);
+}
+
+#[test]
+fn a_start_forgets_the_frontier_of_a_state_that_was_installed_and_never_written() {
+    let (chain, discarded) = (build_chain(&[1, 2]), build_chain(&[1, 2, 3, 3, 3]));
+    let disk = build_disk(&chain, 2);
+    let history = start_engine(&chain, &disk).unwrap().storage.history;
+    history.skip_to(discarded.ledger.get_frontier()).unwrap();
+
+    let history = start_engine(&chain, &disk).unwrap().storage.history;
+    let chain = extend_log(chain, 4, 7);
+    for (_, executed) in &chain.history {
+        history.append(&executed.entries, &executed.ids, &executed.leaf_hashes).unwrap();
+    }
+    assert_eq!(history.compute_root(7).unwrap(), Some(chain.ledger.get_frontier().compute_root()));
 }
 
 #[test]

@@ -395,7 +395,8 @@ impl DiagnosisMonitor {
         }));
         let mut warnings = list_warnings(&diagnosis);
         warnings.retain(|(kind, _)| is_informed || *kind == WarningKind::FillingDisk);
-        warnings.extend(list_history_warnings(&node.latest.sync_status.borrow()));
+        let unproven = node.storage.history.list_unproven();
+        warnings.extend(list_history_warnings(&node.latest.sync_status.borrow(), &unproven));
         warnings.extend(list_signing_warnings(node, own_activity));
         warnings.extend(address_warning.map(|message| (WarningKind::UnreachableAddress, message)));
         self.suspensions.log_suspensions(&replica.head_state);

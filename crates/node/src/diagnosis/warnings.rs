@@ -1,5 +1,7 @@
 //! The warnings of the status and the log.
 
+use std::ops::Range;
+
 use handoff_api::{AbsenceReason, DiskUsage, MissingValidator};
 use handoff_engine::{MemberIdentity, ReplicaStatus};
 use handoff_network::{Activity, DuplicateProcess};
@@ -275,14 +277,26 @@ pub(super) fn describe_foreign_keys(
     ))
 }
 
-pub(super) fn list_history_warnings(sync: &SyncStatus) -> Vec<(WarningKind, String)> {
+/// `unproven` are the positions that the history withholds.
+pub(super) fn list_history_warnings(
+    sync: &SyncStatus,
+    unproven: &[Range<u64>],
+) -> Vec<(WarningKind, String)> {
     let gap_warning = sync.permanent_gaps.first().map(|first| {
-        let message = format!(
+        let mut message = format!(
             "the log has a permanent gap: no reachable peer holds {} of its entries, beginning at \
              position {}; add a node that holds them to `seeds`",
             sync.count_lost_entries(),
             first.start
         );
+        if let Some(first) = unproven.first() {
+            message += &format!(
+                ". Until then, this node withholds {} earlier positions that it cannot prove, \
+                 beginning at {}",
+                unproven.iter().map(|range| range.end - range.start).sum::<u64>(),
+                first.start
+            );
+        }
         (WarningKind::PermanentGap, message)
     });
     let pruning_warning =

@@ -12,6 +12,7 @@ use handoff_store::list_uncovered_ranges;
 use handoff_types::{Amount, Epoch, Threshold, Validator, ValidatorIndex, ValidatorSet};
 
 use super::summary::StakeSummary;
+use super::withheld::describe_withheld_range;
 use super::{Plan, describe_invalid};
 use crate::{RecoveryError, Report};
 
@@ -172,6 +173,7 @@ impl Plan {
         let gaps = list_uncovered_ranges(positions.clone(), verified.clone().chain(unverified));
         self.summary.unverified_positions = list_uncovered_ranges(positions, verified.chain(&gaps));
         self.summary.is_lossless &= gaps.is_empty() && self.summary.unverified_positions.is_empty();
+        let withheld = self.list_withheld_ranges(&gaps);
         for gap in gaps {
             let mut text = format!(
                 "No report holds log positions {} to {}. The balances include those transactions, \
@@ -189,6 +191,7 @@ impl Plan {
             }
             self.summary.possible_loss.push(text);
         }
+        self.summary.possible_loss.extend(withheld.iter().map(describe_withheld_range));
         let unverified = &self.summary.unverified_positions;
         if let Some(first) = unverified.first() {
             let count: u64 = unverified.iter().map(|range| range.end - range.start).sum();

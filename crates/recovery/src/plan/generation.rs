@@ -8,7 +8,7 @@
 //! of a frozen set do not take part, the second handoff after the recovery waits for its normal
 //! time.
 
-use handoff_types::{Generation, Lineage, VotingRecord};
+use handoff_types::{Generation, Hash, Lineage, VotingRecord};
 
 use super::{NamedReport, Plan};
 use crate::{RecoveryError, Report};
@@ -83,6 +83,13 @@ impl Plan {
         self.summary.first_trusted_epoch = Some(generation.first_trusted_epoch);
         self.summary.generation = Some(generation);
         Ok(())
+    }
+
+    /// Lists the size and the root of the log that each handoff of the plan's history signs.
+    pub(crate) fn list_handoff_logs(&self) -> Vec<(u64, Hash)> {
+        let newest = self.reports.iter().find(|report| report.get_height() == self.summary.height);
+        let handoffs = newest.iter().flat_map(|report| &report.state.handoffs);
+        handoffs.map(|signed| (signed.statement.log_size, signed.statement.log_root)).collect()
     }
 
     /// Returns how many entries of the history of `report` the plan keeps, if later ones may belong

@@ -10,6 +10,7 @@ mod evidence;
 mod generation;
 mod summary;
 mod trust;
+mod withheld;
 
 use std::collections::BTreeSet;
 use std::ops::Range;

@@ -536,6 +536,27 @@ fn a_lower_head_with_a_later_round_time_or_log_is_a_fork() {
 }
 
 #[test]
+fn unproven_entries_are_a_possible_loss_unless_a_node_serves_the_next_entry()
+-> Result<(), RecoveryError> {
+    let mut fixture = Fixture::new();
+    for (index, log_size) in [10, 20].into_iter().enumerate() {
+        let state = &mut fixture.reports[index].state;
+        (state.head, state.log_size) = (fixture.chain.history[index].1.head, log_size);
+        fixture.lock_block(index, index);
+    }
+    fixture.reports[0].log_ranges = vec![0..10; 1];
+    fixture.reports[1].log_ranges = vec![0..4, 11..20];
+    let losses = fixture.compute_plan()?.summary.possible_loss;
+    assert_eq!(losses.len(), 2, "{losses:?}");
+    assert!(losses[0].contains("No report holds log positions 10 to 10."), "{losses:?}");
+    assert!(losses[1].contains("the stored log positions 4 to 9 belong"), "{losses:?}");
+
+    fixture.reports[1].log_ranges.push(10..11);
+    assert!(fixture.compute_plan()?.summary.is_lossless);
+    Ok(())
+}
+
+#[test]
 fn only_a_fingerprint_or_an_equal_log_proves_the_entries_of_a_lower_report()
 -> Result<(), RecoveryError> {
     let mut fixture = Fixture::new();

@@ -125,10 +125,7 @@ impl AccountIndex {
         let mut page =
             AccountPage { entries: Vec::new(), next_position: Position(positions.start) };
         // The index of unproven entries may omit the account's entries at those positions.
-        let unproven = self.history.get_unproven_positions();
-        let gap_start = (unproven.filter(|unproven| positions.start < unproven.end))
-            .map(|unproven| unproven.start.max(positions.start))
-            .filter(|start| *start < positions.end);
+        let gap_start = self.history.find_first_unproven(positions.clone());
         let result = self.fill_page(&mut page, account, gap_start.unwrap_or(positions.end), limit);
         let gap = gap_start.map(|start| ReadError::Gap { position: Position(start) });
         match result.and(gap.map_or(Ok(()), Err)) {

@@ -117,7 +117,7 @@ impl History {
             }
         };
         let is_stored = self.lock_writer()?.insert_segment(segment)?;
-        self.release_unproven_if_extended()?;
+        self.release_unproven()?;
         Ok(is_stored)
     }
 

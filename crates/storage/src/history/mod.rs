@@ -166,10 +166,13 @@ impl History {
     }
 
     fn record_verified_size(&self, size: u64) -> Result<(), StorageError> {
-        if let Some(verified_size) = &mut self.0.state.write().verified_size {
-            *verified_size = size.max(*verified_size);
-        }
-        self.release_unproven_if_extended()
+        let mut state = self.0.state.write();
+        let Some(previous_size) = state.verified_size else { return Ok(()) };
+        state.verified_size = Some(size.max(previous_size));
+        let has_new_anchor =
+            state.iter_unproven().any(|unproven| (previous_size..size).contains(&unproven.end));
+        drop(state);
+        if has_new_anchor { self.release_unproven() } else { Ok(()) }
     }
 
     /// The lowest position that is not pruned.
@@ -246,7 +249,8 @@ impl History {
 
     pub(crate) fn truncate_log(&self, size: u64) -> Result<(), StorageError> {
         self.0.recent_records.remove_batches(|positions| positions.end > size);
-        self.lock_writer()?.truncate_log(size)
+        self.lock_writer()?.truncate_log(size)?;
+        self.truncate_unproven(size)
     }
 
     pub fn sync(&self) -> Result<(), StorageError> {
@@ -326,11 +330,12 @@ impl History {
         Ok(entries)
     }
 
-    /// Lists the maximal ranges of positions that are neither pruned, missing nor known as corrupt.
+    /// Lists the maximal ranges of positions that a read returns: those that are neither pruned,
+    /// missing, withheld, unproven nor known as corrupt.
     pub fn list_present(&self) -> Vec<Range<u64>> {
         let state = self.0.state.read();
         let (mut absent, mut start) = (state.list_missing(), state.floor);
-        absent.extend(state.list_damaged());
+        absent.extend(state.list_damaged().into_iter().chain(state.iter_unproven()));
         absent.push(state.get_served_size()..u64::MAX);
         absent.sort_by_key(|range| range.start);
         let present = absent.into_iter().map(|range| {
@@ -488,6 +493,6 @@ impl History {
         writer.restore_tails(&records, &page.frontier)?;
         writer.write_records(&records, Some(&page.frontier))?;
         drop(writer);
-        Ok(self.release_unproven_if_extended()?)
+        Ok(self.release_unproven()?)
     }
 }

@@ -4,6 +4,7 @@ use handoff_types::Hash;
 use handoff_types::merkle::Frontier;
 
 use super::History;
+use super::unproven::proofs::{read_anchor, read_range_root, verify_frontier, verify_node};
 use crate::{ReadError, StorageError};
 
 impl History {
@@ -12,19 +13,34 @@ impl History {
         self.run_query(|reader| reader.read_node(level, end))
     }
 
-    /// Like [`History::read_node`], but returns `None` if the node is absent, or covers a withheld or
-    /// unproven entry.
+    /// Like [`History::read_node`], but returns `None` if the node is absent or covers a withheld
+    /// entry. A node that covers an unproven entry must hash to a later verified frontier.
     pub fn find_trusted_node(&self, level: u32, end: u64) -> Result<Option<Hash>, StorageError> {
-        let is_unproven = (self.get_unproven_positions())
-            .is_some_and(|unproven| unproven.start < end && end - (1 << level) < unproven.end);
-        if end > self.get_size() || is_unproven {
+        if end > self.get_size() {
             return Ok(None);
         }
-        self.run_optional_query(|reader| reader.read_node(level, end))
+        let node = self.run_optional_query(|reader| {
+            let node = reader.read_node(level, end)?;
+            let is_trusted = reader.get_state().find_unproven(end - (1 << level)..end).is_none()
+                || verify_node((node, level, end), read_anchor(reader, end - 1)?, |sibling| {
+                    read_range_root(reader, sibling)
+                })?;
+            Ok(is_trusted.then_some(node))
+        })?;
+        Ok(node.flatten())
     }
 
-    /// Returns the frontier of the first `size` entries, or `None` if one of its peaks is absent.
+    /// Returns the frontier of the first `size` entries, or `None` if one of its peaks is absent. A
+    /// frontier that covers an unproven entry must hash to a later verified one.
     pub fn find_frontier(&self, size: u64) -> Result<Option<Frontier>, StorageError> {
-        self.run_optional_query(|reader| reader.read_frontier(size))
+        let frontier = self.run_optional_query(|reader| {
+            let frontier = reader.read_frontier(size)?;
+            if reader.get_state().find_unproven(0..size).is_none() {
+                return Ok(Some(frontier));
+            }
+            let anchor = read_anchor(reader, size - 1)?;
+            Ok(verify_frontier(reader, &frontier, anchor)?.then_some(frontier))
+        })?;
+        Ok(frontier.flatten())
     }
 }

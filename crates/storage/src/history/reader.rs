@@ -13,6 +13,7 @@ use super::segment::{
     GROUP_LEVEL, Group, GroupError, GroupLocations, Segment, get_entries_path, get_id_key,
 };
 use super::segment_map::SegmentMap;
+use super::unproven::UnprovenRange;
 use crate::volume::Volume;
 use crate::{ReadError, StorageError};
 
@@ -46,7 +47,7 @@ pub struct State {
     /// If this is set, the entries from this position on are withheld.
     pub verified_size: Option<u64>,
     /// The stored entries that reads treat as a gap. See [`super::History::mark_unproven`].
-    pub unproven_positions: Option<Range<u64>>,
+    pub unproven_ranges: Vec<UnprovenRange>,
 }
 
 impl State {
@@ -231,8 +232,7 @@ impl<'a> Reader<'a> {
 
     /// Fails if the entry at `position` is pruned or unproven.
     fn check_readable(&self, position: u64) -> Result<(), ReadError> {
-        let is_unproven =
-            self.state.unproven_positions.iter().any(|range| range.contains(&position));
+        let is_unproven = self.state.iter_unproven().any(|range| range.contains(&position));
         if position < self.state.floor || is_unproven {
             Err(self.explain_absence(position))
         } else {
@@ -286,10 +286,8 @@ impl<'a> Reader<'a> {
     /// Like [`Reader::read_entries`] for increasing `positions`, but may stop at a segment's end.
     pub fn read_scattered(&mut self, positions: &[u64]) -> Result<Vec<LogEntry>, ReadError> {
         self.check_readable(positions[0])?;
-        let segment = self
-            .state
-            .find_segment(positions[0])
-            .filter(|_| self.state.unproven_positions.is_none());
+        let unproven = self.state.find_unproven(positions[0]..positions[positions.len() - 1] + 1);
+        let segment = self.state.find_segment(positions[0]).filter(|_| unproven.is_none());
         let entries = segment.and_then(|segment| {
             let count =
                 positions.partition_point(|position| *position < segment.summary.positions.end);
@@ -453,7 +451,7 @@ impl<'a> Reader<'a> {
         }
         // Timestamps do not decrease, so the entries around a gap bound those in it.
         let pruned = (self.state.floor > 0).then_some(0..self.state.floor);
-        let unproven = self.state.unproven_positions.clone();
+        let unproven = self.state.iter_unproven();
         for gap in self.state.list_missing().into_iter().chain(pruned).chain(unproven) {
             let mut read_timestamp_ms = |position| match self.read_entry(position) {
                 Err(ReadError::Storage(error)) => Err(error),

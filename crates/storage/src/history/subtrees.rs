@@ -19,7 +19,7 @@ use super::root_file::{
     list_absent_nodes, read_nodes,
 };
 use super::{Gap, History, PageError};
-use crate::StorageError;
+use crate::{Conflict, StorageError};
 
 /// The most roots in a [`SubtreePage`], which are 512 KiB and cover three days at 4,000 transfers/s.
 pub const SUBTREE_PAGE_LENGTH: u64 = 1 << 14;
@@ -145,7 +145,32 @@ impl History {
         if !verify_leaves(&page.frontier, &page.roots, &page.right_siblings, (count, root)) {
             return Err(PageError::Invalid { size: count * SUBTREE_LENGTH, root });
         }
-        Ok(self.lock_writer()?.store_nodes(&page.compute_nodes())?)
+        let nodes = page.compute_nodes();
+        self.compare_unproven_nodes(&nodes, page)?;
+        self.lock_writer()?.store_nodes(&nodes)?;
+        Ok(self.release_unproven()?)
+    }
+
+    /// Fails with a conflict if the history holds another hash for one of the `nodes` of `page` that
+    /// cover unproven entries.
+    fn compare_unproven_nodes(
+        &self,
+        nodes: &Nodes,
+        page: &SubtreePage,
+    ) -> Result<(), StorageError> {
+        for (&NodeId { end, level }, &expected) in nodes {
+            let first = end - (1 << level);
+            if self.find_first_unproven(first..end).is_some()
+                && let Some(stored) =
+                    self.run_optional_query(|reader| reader.read_node(level, end))?
+                && stored != expected
+            {
+                let (last, frontier) = (end - 1, page.frontier.clone());
+                let conflict = Conflict::LogSubtree { first, last, stored, expected, frontier };
+                return Err(conflict.record_on(&self.0.volume));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the root of the first `size` entries of the log of `gap`, if the history can prove it.

@@ -8,22 +8,22 @@ use handoff_types::*;
 use crate::fixtures::*;
 use crate::history::fill_gaps;
 
-const LOG_SIZE: usize = 600;
+pub const LOG_SIZE: usize = 600;
 const OTHER_SENDER: AccountId = PublicKey([7; 32]);
 
-fn create_disk() -> MemoryDisk {
+pub fn create_disk() -> MemoryDisk {
     MemoryDisk::with_segment_bytes(30_000)
 }
 
 /// Builds a log that differs from [`Log::new`] only in the sender at `position`.
-fn build_fork(position: usize) -> Log {
+pub fn build_fork(position: usize) -> Log {
     let mut entries = Log::new(LOG_SIZE as u64).entries;
     entries[position].transaction.body.sender = OTHER_SENDER;
     Log::from_entries(entries)
 }
 
 #[track_caller]
-fn assert_conflict(result: Result<(), StorageError>) {
+pub fn assert_conflict(result: Result<(), StorageError>) {
     assert!(matches!(result, Err(StorageError::Conflict(_))), "{result:?}");
 }
 
@@ -125,8 +125,9 @@ fn unproven_entries_are_served_once_blocks_or_backfill_link_them_to_a_later_entr
         let history = build_unproven_history(&log, &disk);
         assert_unproven_entries_withheld(&history, &log);
         if is_snapshot_installed {
-            history.skip_to(&log.frontiers[500]).unwrap();
-            log.append_to(&history, 500..LOG_SIZE).unwrap();
+            // A frontier below 512 has a peak that proves the first 256 entries.
+            history.skip_to(&log.frontiers[520]).unwrap();
+            log.append_to(&history, 520..LOG_SIZE).unwrap();
             assert_unproven_entries_withheld(&history, &log);
             fill_gaps(&history, &log.build_history(&create_disk())).unwrap();
         } else {
@@ -134,7 +135,7 @@ fn unproven_entries_are_served_once_blocks_or_backfill_link_them_to_a_later_entr
         }
         log.assert_served(&history, 0..LOG_SIZE, LOG_SIZE);
         disk.crash(0);
-        assert_eq!(open_storage(&disk).history.get_unproven_positions(), None);
+        assert_eq!(open_storage(&disk).history.list_unproven(), []);
     }
 }
 
@@ -191,15 +192,24 @@ fn a_recovery_after_a_conflict_removes_the_entries_that_the_node_has_not_execute
     let (fork, disk) = (build_fork(100), create_disk());
     let history = Log::new(110).build_history(&disk);
     let without_conflict = open_storage(&disk.deep_copy());
-    without_conflict.discard_log_for_plan(101, 100).unwrap();
+    without_conflict.discard_log_for_plan(101, 100, &[]).unwrap();
     assert_eq!(without_conflict.history.get_size(), 101);
 
     assert_conflict(fork.append_to(&history, 100..101));
-    open_storage(&disk).discard_log_for_plan(101, 100).unwrap();
+    open_storage(&disk).discard_log_for_plan(101, 100, &[]).unwrap();
     let storage = open_storage(&disk);
     storage.check_conflict().unwrap();
     fork.append_to(&storage.history, 100..120).unwrap();
     fork.assert_served(&storage.history, 0..120, 120);
+}
+
+#[test]
+fn a_recovery_after_a_conflict_keeps_the_signed_entries_of_a_node_without_a_state() {
+    let (fork, disk) = (build_fork(100), create_disk());
+    assert_conflict(fork.append_to(&Log::new(110).build_history(&disk), 100..101));
+    let logs = [40, 90, 105, 200].map(|size| (size as u64, fork.frontiers[size].compute_root()));
+    open_storage(&disk).discard_log_for_plan(300, 0, &logs).unwrap();
+    assert_eq!(open_storage(&disk).history.list_stored(), [0..90; 1]);
 }
 
 #[test]

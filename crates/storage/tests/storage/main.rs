@@ -20,3 +20,4 @@ mod recovery_files;
 mod shards;
 mod subtrees;
 mod tails;
+mod unproven;

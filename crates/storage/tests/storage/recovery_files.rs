@@ -91,7 +91,7 @@ fn a_power_loss_releases_unproven_entries_only_with_the_entries_that_prove_them(
         history.mark_unproven(150..200)
     };
     let read_positions = |Storage { history, .. }: &Storage| {
-        let positions = history.get_unproven_positions();
+        let positions = history.list_unproven().pop();
         if positions.is_none() {
             assert_eq!(history.get_entry(Position(299)).unwrap(), log.entries[299]);
         }

@@ -15,15 +15,15 @@ const PATH: &str = "history/roots";
 const ALL_SUBTREES: Range<u64> = 0..1 << 20;
 
 /// A log of which only the last entry of each subtree exists. The peaks before it are arbitrary.
-struct SparseLog {
+pub struct SparseLog {
     /// The frontier before each of those entries.
     frontiers: Vec<Frontier>,
     entries: Vec<LogEntry>,
-    final_frontier: Frontier,
+    pub final_frontier: Frontier,
 }
 
 impl SparseLog {
-    fn new(subtree_count: u64, seed: u64) -> Self {
+    pub fn new(subtree_count: u64, seed: u64) -> Self {
         let (mut frontier, mut randomness) = (Frontier::default(), Randomness::from_seed(seed));
         let (mut frontiers, mut entries) = (Vec::new(), Vec::new());
         for index in 0..subtree_count {
@@ -38,7 +38,7 @@ impl SparseLog {
         Self { frontiers, entries, final_frontier: frontier }
     }
 
-    fn append_to(&self, history: &History, indices: Range<usize>) {
+    pub fn append_to(&self, history: &History, indices: Range<usize>) {
         for index in indices {
             history.skip_to(&self.frontiers[index]).unwrap();
             Log::from_entries(vec![self.entries[index].clone()]).append_to(history, 0..1).unwrap();
@@ -47,7 +47,7 @@ impl SparseLog {
     }
 
     /// Returns a history that has executed every subtree, and has pruned all but the last.
-    fn build_pruned(&self, disk: &MemoryDisk) -> History {
+    pub fn build_pruned(&self, disk: &MemoryDisk) -> History {
         let history = open_storage(disk).history;
         self.append_to(&history, 0..self.entries.len());
         history.prune_below(Position(history.get_size())).unwrap();
@@ -77,7 +77,7 @@ fn read_all_roots(history: &History) -> Option<SubtreePage> {
 }
 
 /// Copies roots until `history` lacks none or `source` has no further one.
-fn fetch_roots(history: &History, source: &History) -> Result<(), PageError> {
+pub fn fetch_roots(history: &History, source: &History) -> Result<(), PageError> {
     while let Some(gap) = history.scan_subtrees(ALL_SUBTREES)?
         && let Some(page) = source.read_subtree_page(gap.indices.clone(), gap.trusted_count)?
     {

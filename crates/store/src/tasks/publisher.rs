@@ -108,10 +108,7 @@ impl<'a> Publisher<'a> {
 
     fn update_unpublished(&self, identity: Hash) -> Work {
         let (history, is_read_only) = (&self.log.history, self.store.bucket.config.read_only);
-        let (count, mut whole) = (history.count_subtrees(), self.log.list_local_subtrees());
-        if let Some(unproven) = history.get_unproven_positions() {
-            whole = subtract_ranges(&whole, &[find_covering_subtrees(&unproven)]);
-        }
+        let (count, whole) = (history.count_subtrees(), self.log.list_local_subtrees());
         let unpublished = subtract_ranges(&whole, &self.progress.subtrees);
         let written = if is_read_only { &[] } else { &self.progress.subtrees[..] };
         let present = join_ranges(written.iter().chain(&self.confirmed.subtrees));

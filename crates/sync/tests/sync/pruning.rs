@@ -178,6 +178,22 @@ fn a_new_node_skips_what_the_validators_pruned_while_an_archive_is_down() {
 }
 
 #[test]
+fn an_archive_confirms_no_unproven_entry() {
+    let mut cluster = Cluster::new(1, 20);
+    cluster.run_epochs_with(&EPOCH_LENGTHS);
+    let history = cluster.nodes[3].storage.history.clone();
+    history.mark_unproven(30..history.get_size()).unwrap();
+    cluster.enable_pruning(0, Archives::Listed(vec!["3".into()]));
+    cluster.run_for(10_000);
+    assert_eq!(get_first_retained(&cluster), 30);
+    assert!(cluster.nodes[0].synchronizer.get_status().pruning_error.is_some());
+
+    let log = (history.get_size(), cluster.chain.ledger.get_frontier().compute_root());
+    history.release_prefixes(&[log]).unwrap();
+    cluster.run_until(15_000, |cluster| get_first_retained(cluster) == 110);
+}
+
+#[test]
 fn an_archive_with_another_history_confirms_nothing() {
     for discarded_count in [50, 500] {
         let mut discarded = Cluster::new(1, 20);
