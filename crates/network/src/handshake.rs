@@ -45,7 +45,8 @@ struct Hello {
     proofs: Proofs,
     /// See [`crate::Settings::lease_number`].
     lease_number: u64,
-    /// The sender's last connection to this peer may have timed out.
+    /// The sender's last connection to this peer may have timed out, or this one may replace a working
+    /// connection on another path.
     is_padding_requested: bool,
 }
 
@@ -193,7 +194,11 @@ impl Hello {
             expected_identity,
             proofs,
             lease_number: mesh.lease_number.load(Ordering::Acquire),
-            is_padding_requested: mesh.has_timed_out(peer_identities),
+            is_padding_requested: mesh.has_timed_out(peer_identities)
+                || peer_identities
+                    .iter()
+                    .filter_map(|identity| mesh.find_connection(identity))
+                    .any(|connection| !connection.rank.is_direct),
         }
     }
 

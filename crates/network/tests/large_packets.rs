@@ -109,3 +109,30 @@ fn a_seed_dial_does_not_restore_a_path_that_drops_large_packets_in_one_direction
         assert_eq!(node.get_peer_count(), 0, "the dial has restored the path");
     }
 }
+
+#[test]
+fn a_listed_path_that_drops_large_packets_does_not_replace_a_seeds_connection() {
+    let create_settings = |seed| {
+        let keyring = Keyring::from_seeds(&[[seed; 32]]);
+        let settings =
+            Settings::new(ChainId::from_name("test"), keyring, ([127, 0, 0, 1], 0).into());
+        Settings { max_observers: 8, ..settings }
+    };
+    let (sender, events) = mpsc::channel();
+    let seed = Network::start(create_settings(0), move |event| drop(sender.send(event))).unwrap();
+    let seeds = vec![seed.get_local_address().to_string()];
+    let mut node = Network::start(Settings { seeds, ..create_settings(1) }, drop).unwrap();
+    let is_connected = || {
+        std::thread::sleep(SEND_INTERVAL);
+        node.get_peer_count() == 1 && seed.get_peer_count() == 1
+    };
+    assert!((0..600).any(|_| is_connected()));
+
+    let identity = OnlineKeys::from_seed(&[0; 32]).public.identity_key;
+    node.set_peers(vec![(identity, start_proxy(seed.get_local_address()).to_string())]);
+    for _ in 0..30 {
+        std::thread::sleep(SEND_INTERVAL);
+        node.send(&[identity], Channel::Consensus, vec![7; MESSAGE_BYTES]);
+        assert!(matches!(events.recv_timeout(600 * SEND_INTERVAL), Ok(Event::Message { .. })));
+    }
+}
