@@ -78,3 +78,19 @@ for (const { reason, trusted, providers, call, expected } of providerCases) {
     }
   });
 }
+
+test("a running client learns a generation whose preimage the first node withholds", async (context) => {
+  const provider = { history: "prefix" };
+  const withholdingUrl = await startServer(context, (url) => {
+    const { status, body } = findProviderResponse(provider, url);
+    const hideRecovery = (name: string, value: unknown) =>
+      name === "generation_preimage" ? undefined : name === "generation" ? 0 : value;
+    return [status, JSON.parse(JSON.stringify(body, hideRecovery))];
+  });
+  const urls = [withholdingUrl, await startProvider(context, provider)];
+  const light = createClient(providerVectors.state, urls);
+  const fetchPage = () => light.fetchEntries(undefined, { position: 2, generation: 0 });
+  assert.equal((await fetchPage()).generation, 0);
+  provider.history = "recovered";
+  assert.equal((await fetchPage()).generation, 10);
+});

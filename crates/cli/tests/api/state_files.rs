@@ -166,11 +166,25 @@ async fn verify_refuses_a_state_whose_log_a_recovery_in_the_receipt_file_has_rep
         recovered.commit_action(0, build_transfer(1, amount));
     }
     let (lost_receipt, lost_file) = build_receipt_file(&lost);
+    // A fork repeats an epoch with the recovered history's handoff, which the verifier skips.
+    let (mut fork, _) = start_chain(now_ms)?;
+    fork.commit_action(0, build_transfer(1, 5));
+    (0..4).for_each(|_| fork.finish_epoch());
+    let (mut fork_file, recovered_file) =
+        (build_receipt_file(&fork).1, build_receipt_file(&recovered).1);
+    let skipped = recovered_file["handoffs"].as_array().and_then(|handoffs| handoffs.last());
+    fork_file["handoffs"]
+        .as_array_mut()
+        .context("the file has no handoffs")?
+        .extend(skipped.cloned());
+    let lost_state = json!(state.verify_receipt(&lost_receipt, now_ms)?);
     for (name, value) in [
         ("lost.json", lost_file),
-        ("recovered.json", build_receipt_file(&recovered).1),
+        ("fork.json", fork_file),
+        ("recovered.json", recovered_file),
         ("common_state.json", json!(state.verify_checkpoint(&common_checkpoint, now_ms)?)),
-        ("lost_state.json", json!(state.verify_receipt(&lost_receipt, now_ms)?)),
+        ("lost_state.json", lost_state.clone()),
+        ("forked_state.json", lost_state),
     ] {
         std::fs::write(directory.path().join(name), value.to_string())?;
     }
@@ -179,6 +193,7 @@ async fn verify_refuses_a_state_whose_log_a_recovery_in_the_receipt_file_has_rep
         ("verify lost.json --state lost_state.json", 0),
         ("verify recovered.json --state lost_state.json", 9),
         ("verify lost.json --state lost_state.json", 9),
+        ("verify fork.json --state forked_state.json", 7),
     ] {
         run_command(directory.path(), arguments, expected_code).await?;
     }
