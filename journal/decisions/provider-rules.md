@@ -12,8 +12,9 @@ runs the cases whose providers do not alter their responses, since it reads no p
 2. A provider counts as compared only with a consistency proof that succeeded.
 3. What no proof covers is checked against what the other providers prove.
 
-The table found a hole in the first version of the fix. When the Rust client repeated a balance request from a higher position, a provider whose proof was too
-old dropped out of the comparison, and a fork that withheld its consistency proof won the second round.
+The code before the fix fails 28 of the 40 cases in Rust and 30 in TypeScript, and its relayer 2 of 8. The table also found a hole in the first version of the fix.
+When the Rust client repeated a balance request from a higher position, a provider whose proof was too old dropped out of the comparison, and a fork that
+withheld its consistency proof won the second round.
 
 ## An account's page
 
@@ -28,6 +29,10 @@ old dropped out of the comparison, and a fork that withheld its consistency proo
 The others are asked after the first page has arrived. A node's read barrier then guarantees that an honest page is not empty if the first one has an entry, so an
 empty one can be discarded. A page that agrees is a provider's word and needs no verification. Only one that adds an entry is verified, so honest providers
 cost bandwidth and decoding, but no hashing.
+
+On a loaded machine, `verify-entries` read a backlog of about 15,300 entries in 0.16 to 0.22 s from one provider, and in 0.33 to 0.37 s from four (three
+alternating runs each, development profile). With four honest providers, epochs of 6 s and steady transfers, 88 runs of the command and 37 TypeScript calls had
+no failure and no uncompared provider, half of them with a minimum of 4.
 
 ## Generations without a handoff
 
@@ -48,3 +53,9 @@ By default a client still misses a conflict that only a silent provider has. No 
 responses from all other providers. In the first, provider P is dead. In the second, P has a conflicting proof, and its messages are delayed. A client that
 tolerates a dead provider returns at some time t in the first run. If the delay exceeds t, the client has received the same bytes in both runs, so it returns the
 same result in the second. The same holds for an entry that only P's page has. The client therefore names P, and `--min-providers` selects the other side.
+
+## Not fixed
+
+- A balance proof does not name its application. On a chain with a `StateMap`, a writer can store 48 bytes that `verify_balance` accepts as a row. Such a chain has
+  no balances. Refusing pages that also decode as a map's row would let a chosen account id block the proofs of its page, so the state would need the application.
+- `restore_trust` follows one provider's handoffs without a bound, so the holder of an old key can delay it.

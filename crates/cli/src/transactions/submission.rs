@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use handoff_client::api::Commit;
-use handoff_client::{Client, DEFAULT_EXPIRY, SubmitError, get_unix_time_ms};
+use handoff_client::{Client, ClientError, DEFAULT_EXPIRY, SubmitError, get_unix_time_ms};
 use handoff_types::{ChainId, Transaction, TransactionId};
 use serde_json::json;
 use tokio::sync::Semaphore;
@@ -20,6 +20,16 @@ use crate::output::{InputResult, Output, print_progress};
 /// How long after its expiry a transaction's outcome is still awaited.
 const EXPIRY_GRACE_PERIOD: Duration = Duration::from_secs(15);
 const MAX_CONCURRENT_SUBMISSIONS: usize = 256;
+
+/// A node can respond with the commit of another transaction, whose receipt would then verify.
+fn check_commit_id(expected: TransactionId, commit: Commit) -> Result<Commit, SubmitError> {
+    if commit.id == expected {
+        return Ok(commit);
+    }
+    let cause = format!("the commit has id {}, expected {expected}", commit.id);
+    let error = ClientError::InvalidResponse { url: "a node".into(), status: 200, cause };
+    Err(SubmitError::Unresolved(error))
+}
 
 /// Returns the exit code, unless the transaction has succeeded and its result was printed.
 fn report_outcome(
@@ -77,7 +87,7 @@ pub async fn submit_transactions(
         let client = client.with_timeout(remaining.min(DEFAULT_EXPIRY) + EXPIRY_GRACE_PERIOD);
         let submission = tokio::spawn(async move {
             let _permit = permit;
-            client.submit_transaction(&transaction).await
+            check_commit_id(id, client.submit_transaction(&transaction).await?)
         });
         submissions.push_back(((file, id), submission));
         let finished_count = submissions.iter().take_while(|(_, task)| task.is_finished()).count();
@@ -90,4 +100,20 @@ pub async fn submit_transactions(
     }
     let exit = exits.into_iter().max_by_key(|exit| *exit == Exit::OutcomeUnknown);
     exit.map_or(Ok(()), |exit| Err(ReportedFailure(exit).into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_commit_of_another_transaction_leaves_the_outcome_unknown() -> Result<()> {
+        let id = "01".repeat(32);
+        let fields = json!({ "id": id, "position": 0, "epoch": 0, "outcome": "success" });
+        let commit: Commit = serde_json::from_value(fields)?;
+        assert_eq!(check_commit_id(commit.id, commit.clone()).as_ref(), Ok(&commit));
+        let result = check_commit_id("02".repeat(32).parse()?, commit);
+        assert!(matches!(result, Err(SubmitError::Unresolved(_))), "{result:?}");
+        Ok(())
+    }
 }
