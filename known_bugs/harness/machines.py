@@ -88,10 +88,11 @@ class Machine:
         self.directory, self.log_path = cluster.directory / name, cluster.directory / f"{name}.log"
         self.config, self.program = self.directory / "config.toml", cluster.program
         self.boot_id_path, self.memory_directory = (
-            cluster.directory / f"{name}.boot_id",
+            cluster.directory / f"{name}.random" / "boot_id",
             pathlib.Path("/run") / f"{name}.shm",
         )
         self.directory.mkdir()
+        self.boot_id_path.parent.mkdir()
         self.reset_memory()
         run_command(
             "ip",
@@ -119,8 +120,9 @@ class Machine:
         self.memory_directory.chmod(0o1777)
 
     def build_prefix(self) -> list[str]:
+        # The program takes a mount over the file alone for a container, whose boot id is unknown.
         script = (
-            f"hostname {self.name} && mount --bind {self.boot_id_path} /proc/sys/kernel/random/boot_id && "
+            f"hostname {self.name} && mount --bind {self.boot_id_path.parent} /proc/sys/kernel/random && "
             f'mount --bind {self.memory_directory} /dev/shm && cd {self.directory} && exec "$@"'
         )
         return ["ip", "netns", "exec", self.name, "unshare", "--uts", "sh", "-c", script, "sh"]

@@ -438,16 +438,6 @@ class Cluster:
             )
             return sum(map(len, batches))
 
-    def commit_writes(self, node: Node, write_count: int, key_count: int, value_length: int) -> None:
-        keys = [f"key{index}" for index in range(key_count)]
-        with concurrent.futures.ThreadPoolExecutor(16) as pool:
-            list(
-                pool.map(
-                    lambda _: commit_transaction(node, sign_write(self.chain_id, keys, value_length)),
-                    range(write_count),
-                )
-            )
-
     def prune_first_journal_segment(self, nodes: Sequence[Node], node: Node) -> None:
         """Commits transfers until `node` depends on its snapshots."""
         first_segment = node.data_directory / "journal" / f"{0:020}.segment"
