@@ -9,7 +9,7 @@ missing.
 **Fix.** Both clients request an account's page from every provider that has a valid checkpoint, and discard a page that lacks a proved entry. See [the
 decision](../decisions/provider-rules.md).
 
-**Test.** The first eight cases in `vectors/provider_cases.json`.
+**Test.** The first eleven cases in `vectors/provider_cases.json`.
 
 **Cost.** Each provider now serves each account page, after the first one has. With `--min-providers N`, N providers must keep the page's positions.
 

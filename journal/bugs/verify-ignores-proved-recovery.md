@@ -13,3 +13,6 @@ epoch enters the history.
 **Test.** `verify_refuses_a_state_whose_log_a_recovery_in_the_receipt_file_has_replaced` in `crates/cli/tests/api/state_files.rs`.
 
 **Cost.** A state that was saved between a recovery and its `first_trusted_epoch` needs one update before `verify` accepts a later receipt.
+
+**Follow-up.** A model tester showed that an update from a node of the discarded history also removed the file. An update now removes a recorded recovery only if
+its history has reached that generation. The same test covers it.

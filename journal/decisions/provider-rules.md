@@ -12,7 +12,7 @@ runs the cases whose providers do not alter their responses, since it reads no p
 2. A provider counts as compared only with a consistency proof that succeeded.
 3. What no proof covers is checked against what the other providers prove.
 
-The code before the fix fails 28 of the 40 cases in Rust and 30 in TypeScript, and its relayer 2 of 8. The table also found a hole in the first version of the fix.
+The code before the fix fails 28 of the first 40 cases in Rust and 30 in TypeScript, and its relayer 2 of 8. The table also found a hole in the first version of the fix.
 When the Rust client repeated a balance request from a higher position, a provider whose proof was too old dropped out of the comparison, and a fork that
 withheld its consistency proof won the second round.
 
@@ -24,7 +24,13 @@ withheld its consistency proof won the second round.
 | Ask only `--min-providers` providers | The default of 1 would leave the bug |
 | Ask all, and end the page at the lowest `next_position` | One empty page stalls the stream |
 | Ask all, merge, and end at the highest | A liar skips past the end of the honest pages, which hold at most 5,000 entries |
-| **Ask all, discard refuted pages, and end where a majority has confirmed** | Chosen |
+| Ask all, discard refuted pages, and end where a majority has confirmed | Built first. See below |
+| **Ask all, discard refuted and outdated pages, and end at the lowest of the rest** | Chosen |
+
+A model tester broke the majority rule in three ways. Two liars skipped a deposit after the honest provider's full page, and that provider counted as compared.
+With two providers, one held an idle account's cursor with empty pages until the other had pruned it. And one partitioned node delayed each page by 3 s, or a
+hanging one by the request timeout. So the lowest end decides, an empty page must reach its provider's own checkpoint, and a majority shortens the wait to 1 s.
+What remains is a delay: a faulty provider can add that second to each page, or shorten each page to one entry.
 
 The others are asked after the first page has arrived. A node's read barrier then guarantees that an honest page is not empty if the first one has an entry, so an
 empty one can be discarded. A page that agrees is a provider's word and needs no verification. Only one that adds an entry is verified, so honest providers

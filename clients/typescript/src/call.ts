@@ -34,8 +34,12 @@ export interface CallResult<T> {
   content: T;
   source: NodeClient;
   uncompared: UncomparedProvider[];
-  /** The nodes that have a valid checkpoint of the highest generation. */
-  responsiveNodes: NodeClient[];
+  /**
+   * The nodes that have a valid checkpoint of the highest generation, each with the lowest `next_position`
+   * of an honest empty page from now on. That is its log size, or the trusted one if its key is retired.
+   */
+  witnessLogSizes: Map<NodeClient, number>;
+  trustedLogSize: number;
 }
 
 /** Each node that was asked has failed, and `cause` is the most informative of their errors. */

@@ -6,10 +6,10 @@
  * | --- | --- |
  * | Proves an entry that the page lacks | It replaces the page, and the comparison starts again |
  * | Lacks an entry of the page | That node is not compared |
+ * | Is empty like the page, but ends below its node's checkpoint | That node is not compared |
  * | Agrees up to its `next_position` | It confirms the page up to that position |
  *
- * The result ends at the highest position that more than half of the agreeing nodes have confirmed, and
- * at least `minProviders`.
+ * The result ends at the lowest confirmed position, so every compared node has confirmed all of it.
  */
 
 import { verifyBacklogPage } from "./backlog.js";
@@ -38,26 +38,54 @@ export interface PageContext {
 /** `undefined` is a node's claim that a recovery has replaced the cursor. */
 type Response = ReceiptPage | undefined;
 
-type Comparison = { result: "agrees_below" | "lacks" | "adds"; position: number };
+/** Without a `response`, the node claims a recovery. */
+type Comparison =
+  | { result: "agrees_below"; position: number }
+  | { result: "adds"; position: number; response: Response }
+  | { result: "failed"; error: unknown };
 
 const POSITION_DIGITS = 16;
+/** Once a majority has confirmed a page, the others get this time, or as much again as the majority took. */
+const MIN_WITNESS_TIMEOUT_MS = 1000;
 
-/** `other` is unverified. It was requested after `page` had arrived, so it cannot be empty unless `page` is. */
-function comparePage(page: LogPage, from: number, other: ReceiptPage): Comparison {
+/** Whether an empty page of `node` that ends at `end` would hold the cursor back. */
+function isOutdated({ witnessLogSizes }: CallResult<LogPage>, node: NodeClient, end: number) {
+  return end < (witnessLogSizes.get(node) ?? 0);
+}
+
+/**
+ * `other` is unverified. It was requested after the page of `result` had arrived, so it cannot be empty
+ * unless that page is. This throws if `node` does not count.
+ */
+function comparePage(
+  result: CallResult<LogPage>,
+  from: number,
+  node: NodeClient,
+  other: Response,
+): Comparison {
+  if (other === undefined) return { result: "adds", position: Infinity, response: other };
+  const { entries, next_position } = result.content;
   const readPosition = (leaf: Hex) =>
     Reader.decode("a position", leaf.slice(0, POSITION_DIGITS), (reader) => reader.readNumber());
-  const positions = new Set(page.entries.map(({ position }) => position));
+  const positions = new Set(entries.map(({ position }) => position));
   const otherPositions = new Set(other.leaves.map(readPosition));
   const added = [...otherPositions].find((position) => !positions.has(position));
-  if (added !== undefined && (added < page.next_position || positions.size === 0))
-    return { result: "adds", position: added };
-  const minEnd = page.entries[0] ? page.entries[0].position + 1 : from;
+  if (added !== undefined && (added < next_position || positions.size === 0))
+    return { result: "adds", position: added, response: other };
   const claimedEnd = Number.isSafeInteger(other.next_position) ? other.next_position : from;
-  const end = Math.min(Math.max(claimedEnd, minEnd), page.next_position);
+  if (entries[0] === undefined) {
+    if (isOutdated(result, node, claimedEnd))
+      throw createStaleError(
+        node,
+        `sent an empty page that ends at position ${claimedEnd}, below its log`,
+      );
+    const position = Math.max(Math.min(claimedEnd, result.trustedLogSize), from);
+    return { result: "agrees_below", position };
+  }
+  const end = Math.min(Math.max(claimedEnd, entries[0].position + 1), next_position);
   const lacking = [...positions].find((position) => !otherPositions.has(position)) ?? end;
-  return lacking < end
-    ? { result: "lacks", position: lacking }
-    : { result: "agrees_below", position: end };
+  if (lacking < end) throw createOmissionError(node, lacking);
+  return { result: "agrees_below", position: end };
 }
 
 function createStaleError({ url }: NodeClient, cause: string): ApiError {
@@ -143,40 +171,77 @@ export class PageFetcher {
     return { content: page, logSize: claimsEnd ? cursor.position : undefined };
   }
 
+  /** Returns one comparison for each of `witnesses`. `agreeingCount` others have confirmed the page. */
+  async #fetchComparisons(
+    result: CallResult<LogPage>,
+    witnesses: readonly NodeClient[],
+    agreeingCount: number,
+  ) {
+    const { context, cursor } = this;
+    const comparisons = new Map<NodeClient, Comparison>();
+    const requiredCount = Math.max(context.minProviders, Math.floor(context.nodes.length / 2) + 1);
+    const startTimeMs = performance.now();
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    await new Promise((resolve) => {
+      const fetchComparison = async (node: NodeClient) => {
+        const silence = createStaleError(node, "has not confirmed the page in time");
+        comparisons.set(node, { result: "failed", error: silence });
+        try {
+          const comparison = comparePage(
+            result,
+            cursor.position,
+            node,
+            await this.#requestPage(node, 0),
+          );
+          comparisons.set(node, comparison);
+          if (comparison.result !== "agrees_below" || ++agreeingCount < requiredCount) return;
+          timer ??= setTimeout(
+            resolve,
+            Math.max(performance.now() - startTimeMs, MIN_WITNESS_TIMEOUT_MS),
+          );
+        } catch (error) {
+          comparisons.set(node, { result: "failed", error });
+        }
+      };
+      void Promise.all(witnesses.map(fetchComparison)).then(resolve);
+    });
+    clearTimeout(timer);
+    return [...comparisons];
+  }
+
   /** Returns the confirmed part of the page of `first`, or of a more complete page. */
   async #confirmPage(first: CallResult<LogPage>): Promise<CallResult<LogPage>> {
     const [errors, repeatedNodes] = [new Map<string, unknown>(), new Set<NodeClient>()];
     let [result, ends]: [CallResult<LogPage>, number[] | undefined] = [first, undefined];
     while (ends === undefined) {
-      const { content: page, source, responsiveNodes } = result;
-      const witnesses = responsiveNodes.filter(({ url }) => url !== source.url && !errors.has(url));
-      const fetchComparison = async (node: NodeClient) => {
-        try {
-          const response = await this.#requestPage(node, 0);
-          const comparison = response && comparePage(page, this.cursor.position, response);
-          return { node, response, comparison };
-        } catch (error) {
-          // The next comparison excludes a node that has become silent.
-          if (isTimeout(error)) this.context.discardComparison();
-          errors.set(node.url, error);
-          return [];
-        }
-      };
-      const responses = (await Promise.all(witnesses.map(fetchComparison))).flat();
-      ends = [page.next_position];
-      for (const { node, response, comparison } of responses) {
-        if (comparison?.result === "agrees_below") {
+      const { content: page, source, witnessLogSizes } = result;
+      // The source's checkpoint may be newer than its page, so it is asked again if they differ.
+      const isSourceWitness =
+        page.entries.length === 0 && isOutdated(result, source, page.next_position);
+      const witnesses = [...witnessLogSizes.keys()].filter(
+        ({ url }) => (isSourceWitness || url !== source.url) && !errors.has(url),
+      );
+      ends = isSourceWitness ? [] : [page.next_position];
+      for (const [node, comparison] of await this.#fetchComparisons(
+        result,
+        witnesses,
+        ends.length,
+      )) {
+        if (comparison.result === "agrees_below") {
           ends.push(comparison.position);
           continue;
         }
-        if (comparison?.result === "lacks") {
-          errors.set(node.url, createOmissionError(node, comparison.position));
+        if (comparison.result === "failed") {
+          // The next comparison excludes a node that has become silent.
+          if (isTimeout(comparison.error)) this.context.discardComparison();
+          errors.set(node.url, comparison.error);
           continue;
         }
+        const { position, response } = comparison;
         try {
           result = await this.#runCall(() => response, node);
-          if (comparison && comparison.position < page.next_position)
-            errors.set(source.url, createOmissionError(source, comparison.position));
+          if (position < page.next_position)
+            errors.set(source.url, createOmissionError(source, position));
         } catch (error) {
           if (!(error instanceof NoProofError)) throw error;
           // A comparison may have retired the key of that page's checkpoint.
@@ -204,9 +269,8 @@ export class PageFetcher {
       .filter(([url]) => result.uncompared.every((provider) => provider.url !== url))
       .map(([url, error]) => ({ url, cause: (error as Error).message }));
     const [uncompared, { minProviders }] = [[...result.uncompared, ...failures], this.context];
-    const requiredCount = Math.max(minProviders, Math.floor(ends.length / 2) + 1);
-    const end = ends.sort((first, second) => second - first)[requiredCount - 1];
-    if (end === undefined) throw createTooFewError(ends.length, minProviders, uncompared);
+    if (ends.length < minProviders) throw createTooFewError(ends.length, minProviders, uncompared);
+    const end = Math.min(...ends);
     const entries = result.content.entries.filter(({ position }) => position < end);
     return { ...result, content: { ...result.content, entries, next_position: end }, uncompared };
   }

@@ -127,6 +127,17 @@ function measureExtent(verifications: readonly Verification[]): Extent {
   };
 }
 
+function measureWitnesses(source: Verification, others: readonly Verification[]) {
+  const { epoch, logSize: trustedLogSize } = measureExtent([source]);
+  const witnessLogSizes = new Map([[source.node, trustedLogSize]]);
+  for (const { node, checkpoint } of others) {
+    if (checkpoint === undefined) continue;
+    const { epoch: ownEpoch, log_size } = decodeCheckpoint(checkpoint.message);
+    witnessLogSizes.set(node, ownEpoch < epoch ? trustedLogSize : log_size);
+  }
+  return { witnessLogSizes, trustedLogSize };
+}
+
 /** Returns `stale` if the proof of `source` has a key that is retired at `minimum`, or a shorter log. */
 function findOutdatedError(
   source: Verification,
@@ -185,7 +196,7 @@ export class LightClient {
   readonly #minProviders: number;
   #conflict: VerificationError | undefined;
   /** The result of the last comparison, unless a call has failed since. */
-  #lastComparison: Pick<CallResult<unknown>, "uncompared" | "responsiveNodes"> | undefined;
+  #lastComparison: Omit<CallResult<unknown>, "content" | "source"> | undefined;
   #queue: Promise<unknown> = Promise.resolve();
 
   constructor(
@@ -421,11 +432,7 @@ export class LightClient {
         const uncompared = this.#listUncompared(source, attempts, witnesses);
         source.error = await call.checkContent?.(content, source);
         if (source.error === undefined) {
-          const responsive = [source, ...current.filter(({ checkpoint }) => checkpoint)];
-          this.#lastComparison = {
-            uncompared,
-            responsiveNodes: responsive.map(({ node }) => node),
-          };
+          this.#lastComparison = { uncompared, ...measureWitnesses(source, current) };
           return { source, content, ...this.#lastComparison };
         }
       }

@@ -55,7 +55,7 @@ function findResponse(history: History, { pathname, searchParams }: URL): unknow
     return { handoffs: handoffs.slice(Number(searchParams.get("from")) - 1) };
   const { log_size, log_root } = decodeCheckpoint(checkpoint.message);
   if (pathname.endsWith("/receipts")) {
-    const next_position = Number(searchParams.get("from"));
+    const next_position = Math.max(Number(searchParams.get("from")), log_size);
     return { leaves: [], proof: [log_root], checkpoint, next_position, generation };
   }
   const position = Number(/^\/v1\/receipts\/(\d+)$/.exec(pathname)?.[1]);

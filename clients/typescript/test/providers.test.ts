@@ -22,6 +22,7 @@ import { startServer } from "./mock-node.js";
 
 function startProvider(context: TestContext, provider: Record<string, string>): Promise<string> {
   return startServer(context, (url) => {
+    if (url.pathname.endsWith("/receipts") && provider.page === "silence") return "no_response";
     const { status, body } = findProviderResponse(provider, url);
     return [status, body];
   });

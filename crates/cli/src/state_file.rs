@@ -6,7 +6,7 @@
 //! | `prefixes.json` | The [`ProvenPrefixes`]. It is a cache: without it, the proofs are requested again |
 //! | `evidence.json` | A conflict. No command uses the state while it exists |
 //! | `replaced.json` | The [`Replacement`], if that conflict results from a recovery. It has the same effect |
-//! | `unanchored` | No provider has served the state's history, or a receipt file has proved this [`Replacement`] without a conflict. So `verify` must not trust the state before its next update |
+//! | `unanchored` | No provider has served the state's history, or a receipt file has proved this [`Replacement`] without a conflict. So `verify` must not trust the state before an update resolves that |
 //! | `lock` | A process locks it to replace the state that it started from, so the state never regresses |
 
 use std::fs::{File, TryLockError};
@@ -112,7 +112,8 @@ impl<'a> StateFile<'a> {
     /// Records that no provider serves the state's history, until [`StateFile::write_state`] saves it.
     pub fn mark_unanchored(&self) -> Result<(), FileError> {
         let path = self.target_path.with_added_extension(UNANCHORED_EXTENSION);
-        files::write_json(&path, &(), WriteMode::Replace)
+        // An existing file may name a recovery, which outlasts more updates.
+        if path.exists() { Ok(()) } else { files::write_json(&path, &(), WriteMode::Replace) }
     }
 
     /// Like [`StateFile::mark_unanchored`], for a recovery that may have replaced the state's log.
@@ -163,7 +164,10 @@ impl<'a> StateFile<'a> {
         }
         files::write_json(self.path, state, WriteMode::Replace)?;
         let path = self.target_path.with_added_extension(UNANCHORED_EXTENSION);
-        if path.try_exists()? {
+        // An update from a node of the discarded history does not refute a recorded recovery.
+        let generation =
+            files::read_json::<Replacement>(&path).map_or(0, |recovery| recovery.generation);
+        if path.try_exists()? && generation <= history.get_generation_number() {
             std::fs::remove_file(&path).map_err(|error| FileError::new(&path, error))?;
         }
         Ok(())

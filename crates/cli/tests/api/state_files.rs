@@ -188,10 +188,14 @@ async fn verify_refuses_a_state_whose_log_a_recovery_in_the_receipt_file_has_rep
     ] {
         std::fs::write(directory.path().join(name), value.to_string())?;
     }
+    let lost_checkpoint = CheckpointInfo::from(&lost_receipt.checkpoint);
+    let lost_url = start_static_provider("/v1/checkpoint", &lost_checkpoint).await?;
     for (arguments, expected_code) in [
         ("verify recovered.json --state common_state.json", 0),
         ("verify lost.json --state lost_state.json", 0),
         ("verify recovered.json --state lost_state.json", 9),
+        ("verify lost.json --state lost_state.json", 9),
+        (&format!("light-client --once --state lost_state.json --node {lost_url}"), 0),
         ("verify lost.json --state lost_state.json", 9),
         ("verify fork.json --state forked_state.json", 7),
     ] {

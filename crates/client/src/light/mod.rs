@@ -19,7 +19,7 @@ mod selection;
 mod state;
 mod update;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 
 use handoff_types::{AccountId, BalanceProof, Hash, Position, Receipt, SignedHandoff};
@@ -32,6 +32,7 @@ pub use self::entries::{Deposit, VerifiedPage};
 pub use self::error::LightClientError;
 use self::error::Result;
 use self::generations::copy_updates;
+use self::omissions::list_witnesses;
 pub use self::pages::PageReader;
 use self::pages::fetch_checkpoint;
 pub use self::prefixes::ProvenPrefixes;
@@ -66,8 +67,8 @@ pub struct LightClient {
     uncompared_providers: Vec<UncomparedProvider>,
     /// The `uncompared_providers` after this many have failed only to confirm the last page.
     uncompared_checkpoint_count: usize,
-    /// The providers that had a valid checkpoint of the highest generation in the last comparison.
-    responsive_urls: BTreeSet<String>,
+    /// The result of [`list_witnesses`] in the last comparison.
+    witness_log_sizes: BTreeMap<String, u64>,
     /// By [`hash_url`], the last checkpoint whose log was proved to be a prefix of the trusted log.
     proven_checkpoints: BTreeMap<Hash, TreeHead>,
     /// Saved prefixes of another log. They count once the trusted log is proved to extend that log.
@@ -98,7 +99,7 @@ impl LightClient {
             min_provider_count: NonZeroUsize::MIN,
             uncompared_providers: Vec::new(),
             uncompared_checkpoint_count: 0,
-            responsive_urls: BTreeSet::new(),
+            witness_log_sizes: BTreeMap::new(),
             proven_checkpoints: BTreeMap::new(),
             pending_prefixes: ProvenPrefixes::default(),
             is_compared: false,
@@ -237,10 +238,7 @@ impl LightClient {
         let completion = self.complete_history(&mut results).await;
         self.share_preimages(&mut results).await;
         self.order_generations(&mut results)?;
-        self.responsive_urls = (results.iter())
-            .filter(|(update, _)| update.checkpoint.is_some())
-            .map(|(update, _)| update.provider.get_url().into())
-            .collect();
+        self.witness_log_sizes = list_witnesses(&results);
         self.adopt_pending_prefixes(&results).await;
         let mut causes: BTreeMap<_, _> = (results.iter())
             .map(|(update, result)| {

@@ -97,9 +97,17 @@ fn find_response(provider: &Provider, uri: &Uri) -> (StatusCode, Json<Value>) {
 }
 
 async fn start_provider(provider: Provider) -> NodeClient {
-    let serve = async move |uri: Uri| find_response(&provider, &uri);
+    let serve = async move |uri: Uri| {
+        if uri.path().ends_with("/receipts")
+            && provider.get("page").is_some_and(|name| name == "silence")
+        {
+            std::future::pending::<()>().await;
+        }
+        find_response(&provider, &uri)
+    };
     let router = Router::new().route("/health/live", get(async || ()));
-    start_gateway(router.route("/v1/{*path}", get(serve))).await
+    let provider = start_gateway(router.route("/v1/{*path}", get(serve))).await;
+    provider.with_timeout(Duration::from_secs(3600))
 }
 
 async fn run_call(client: &mut LightClient, call: &Call) -> Result<Value, LightClientError> {
