@@ -8,6 +8,8 @@ A model tester filled a set of 1,000, displaced a member that had an accepted ch
 apply to them. Instead the freeze lets the smallest departing members leave one epoch early until the set fits. That needs no feature, because every earlier program aborts at that block. It also restarts a chain of 0.6.0
 that has already stopped there.
 
-**Cost.** In that case under version 6, the departing member's accepted change never takes effect. Under version 5 no hook precedes the freeze, so the abort remains until a chain has activated version 6.
+**Cost.** In that case the departing member's accepted change never takes effect, and `/v1/validators/next` responds with 500 until the freeze.
 
-**Test.** `departing_member_and_a_raised_max_validators_never_freeze_an_oversized_set`, for both versions.
+I first left version 5 out, which has no hook before the freeze. A second model tester showed the abort on a chain from 0.5.0, so the hook now also runs there if the set is oversized.
+
+**Test.** `departing_member_and_a_raised_max_validators_never_freeze_an_oversized_set`, for versions 5 to 7.

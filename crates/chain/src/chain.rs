@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use handoff_epoch::{BlockExecutor, EpochMachine, EpochTransition, assess_reachability};
+use handoff_types::limits::MAX_VALIDATORS;
 use handoff_types::merkle::Frontier;
 use handoff_types::{
     AccountId, Block, ChainHead, Epoch, EpochState, Feature, Genesis, Hash, LogEntry, Parameters,
@@ -246,7 +247,10 @@ impl BlockExecutor for Executor<'_> {
         epoch_state: &EpochState,
         timestamp_ms: u64,
     ) -> Vec<AccountId> {
-        if !self.protocol_version.has_feature(Feature::Suspension) {
+        // No earlier program has executed the freeze of an oversized set, so any version may shrink it.
+        let is_oversized =
+            self.application.get_validator_policy().get_pending_set().len() > MAX_VALIDATORS;
+        if !self.protocol_version.has_feature(Feature::Suspension) && !is_oversized {
             return Vec::new();
         }
         let context = self.build_context(epoch_state, timestamp_ms);

@@ -32,6 +32,7 @@ impl Staking {
         if context.has_feature(Feature::Suspension) {
             staking.suspend_members(context);
         }
+        staking.remove_excess_members(context);
         staking.state.pending_set.clone()
     }
 }

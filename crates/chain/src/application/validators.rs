@@ -90,7 +90,7 @@ pub trait ValidatorPolicy: Any {
 
     /// Runs directly before a freeze copies the pending set, from protocol version 6 on. It may take
     /// up to [`MAX_SUSPENSIONS_PER_EPOCH`] members out of that set, and returns them in increasing
-    /// order for the epoch's summary.
+    /// order for the epoch's summary. Under an earlier version, it runs only if that set is too large.
     ///
     /// [`MAX_SUSPENSIONS_PER_EPOCH`]: handoff_types::limits::MAX_SUSPENSIONS_PER_EPOCH
     fn suspend_validators(&mut self, _context: &ExecutionContext) -> Vec<AccountId> {

@@ -313,6 +313,7 @@ fn departing_member_and_a_raised_max_validators_never_freeze_an_oversized_set() 
     for (version, expected_outcome, is_departing_frozen) in [
         (ProtocolVersion::V7, Outcome::Rejected(Rejection::TooManyValidators), true),
         (ProtocolVersion::V6, expect_change(1), false),
+        (ProtocolVersion::V5, expect_change(1), false),
     ] {
         let parameters =
             Parameters { max_validators: 4, has_stake_limits: false, ..build_parameters() };
