@@ -30,8 +30,6 @@ cargo package --manifest-path source/Cargo.toml --workspace --no-verify --allow-
 mkdir crates
 for archive in "$CARGO_TARGET_DIR"/package/handoff*.crate; do tar -xzf "$archive" -C crates; done
 rm -rf source
-# The built-in scenarios of handoff-bench are symbolic links, whose content the package must have.
-for name in two_cores faulty_dealers; do grep -q "^validators" crates/handoff-bench-*/scenarios/$name.toml; done
 for directory in crates/handoff-[a-z]*; do
   name=$(basename "${directory%-*}")
   [[ $name == handoff-cli || $name == handoff-key-value ]] || echo "patch.crates-io.$name.path = '$PWD/$directory'"

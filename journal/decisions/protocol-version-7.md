@@ -4,6 +4,8 @@
 
 Release 0.6.0 is commit `b3072264`. The work after it, which CI had refused, added lock queries to protocol version 6 because that version was then unreleased. A chain of 0.6.0 must upgrade without a stop.
 
+That work also built two scenarios into `handoff-bench`. This is a feature, and was removed.
+
 ## What changed on the wire and on disk
 
 | Change | Verdict |

@@ -28,8 +28,6 @@ const MIN_FREE_BYTES: u64 = 256 << 20;
 
 #[derive(clap::Args)]
 pub struct RunArguments {
-    /// A scenario file, or a built-in main job: `two_cores` (36 validators) or `faulty_dealers`
-    /// (150 validators, on 32 cores).
     scenario: PathBuf,
     #[command(flatten)]
     output: OutputArguments,
@@ -113,7 +111,7 @@ fn estimate_disk_bytes(scenario: &Scenario) -> u64 {
 }
 
 pub fn run_locally(arguments: RunArguments) -> Result<ExitCode> {
-    let mut scenario = Scenario::load_built_in_or_file(&arguments.scenario)?;
+    let mut scenario = Scenario::read_file(&arguments.scenario)?;
     scenario.seed = arguments.seed.unwrap_or(scenario.seed);
     // Real clients have machines of their own. Here they would wait for a core behind the nodes.
     let program = find_node_program(&scenario, arguments.node_program)?;

@@ -16,12 +16,6 @@ use crate::injector::Effect;
 /// The limit of every duration, offset, delay and skew: 30 days.
 const MAX_DURATION_MS: u64 = 30 * 24 * 60 * 60 * 1000;
 const MAX_HANDOFFS: u64 = 100_000;
-/// The name and the text of each main job, which an installed program runs without the repository.
-/// The files are symbolic links, so that `cargo package` includes them.
-const BUILT_IN_SCENARIOS: [(&str, &str); 2] = [
-    ("two_cores", include_str!("../scenarios/two_cores.toml")),
-    ("faulty_dealers", include_str!("../scenarios/faulty_dealers.toml")),
-];
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -286,19 +280,6 @@ impl Scenario {
         Self::parse_text(&text).with_context(|| format!("invalid scenario {}", path.display()))
     }
 
-    /// Returns the built-in scenario whose name is `argument`, or else reads the file at that path.
-    pub fn load_built_in_or_file(argument: &Path) -> Result<Self> {
-        match BUILT_IN_SCENARIOS.iter().find(|(name, _)| argument.as_os_str() == *name) {
-            Some((_, text)) => Self::parse_text(text),
-            None if matches!(argument.try_exists(), Ok(false)) => bail!(
-                "the scenario {} is neither a file nor one of the built-in scenarios: {}",
-                argument.display(),
-                BUILT_IN_SCENARIOS.map(|(name, _)| name).join(", ")
-            ),
-            None => Self::read_file(argument),
-        }
-    }
-
     pub fn parse_text(text: &str) -> Result<Self> {
         let scenario: Self = toml::from_str(text)?;
         scenario.validate()?;
@@ -416,21 +397,6 @@ mod tests {
         for file in files {
             Scenario::read_file(file.path()).unwrap();
         }
-    }
-
-    #[test]
-    fn built_in_scenarios_need_no_file_and_no_second_program() {
-        for (name, validator_count) in [("two_cores", 36), ("faulty_dealers", 150)] {
-            let scenario = Scenario::load_built_in_or_file(Path::new(name)).unwrap();
-            assert_eq!(scenario.validators, validator_count);
-            assert!(scenario.faults.iter().any(Fault::requires_hooks), "{name} needs `handoff`");
-        }
-    }
-
-    #[test]
-    fn an_unknown_scenario_gets_an_error_that_lists_the_built_in_ones() {
-        let error = Scenario::load_built_in_or_file(Path::new("./two_cores")).unwrap_err();
-        assert!(error.to_string().ends_with("scenarios: two_cores, faulty_dealers"), "{error}");
     }
 
     #[test]

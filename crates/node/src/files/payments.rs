@@ -181,8 +181,9 @@ fn parse_payments(bytes: &[u8]) -> Result<PaymentFile, String> {
         let mut parse_line = || -> Result<(), String> {
             let line = str::from_utf8(line)
                 .map_err(|_| "the encoding is not UTF-8; save the file as CSV in UTF-8")?;
-            // In a row, that character may begin a reference.
-            let line = if header.is_none() { line.trim_start_matches('\u{feff}') } else { line };
+            // Concatenated files have further byte order marks, but a reference is the user's text.
+            let is_reference = header.as_ref().is_some_and(|header| header.reference_index == Some(0));
+            let line = if is_reference { line } else { line.trim_start_matches('\u{feff}') };
             let is_padding = |character: char| {
                 character.is_whitespace()
                     || ['"', '\u{feff}'].contains(&character)
@@ -267,6 +268,7 @@ mod tests {
     fn a_reference_in_the_first_column_keeps_a_byte_order_mark() {
         let file = parse_text("\u{feff}reference,recipient,amount\n\u{feff}a,@,5\n").unwrap();
         assert_eq!(file.payments[0].reference, "\u{feff}a");
+        assert!(parse_text("recipient,amount\n\u{feff}@,5\n").is_ok());
     }
 
     #[test]
