@@ -19,8 +19,12 @@ An intact quorum always passes: the block has committed, so a member of every qu
 | Find the block with the entry's timestamp | This was the first version, and would have stopped intact chains: an entry has the chain time, which is the maximum of the timestamps so far |
 | **Find the transaction in a block that is not later than the entry** | Chosen |
 
-An entry that a newer generation may have discarded is no evidence, and is ignored.
+An entry is ignored only if a generation that the node learns during this run may have discarded it. The first fix ignored it whenever the stored generation was ahead of the executed one. A second model tester
+then lost the journals' writes back to a lossy `apply`, and a position was acknowledged twice again: `apply` had truncated the history, so the entry was the new generation's own. The plan had the same mistake.
+A node that stored a generation and still holds discarded entries now needs its nonce or a recovery.
+
+That tester also saw the status promise a resumption within 30 s while nodes waited for this check or for a plan's attestations. It now names both exceptions. Only the log says which one applies.
 
 **Cost.** Each start reads one group of entries. The commit path has one more test of an `Option` for each poll.
 
-**Tests.** `an_entry_that_no_certificate_leads_to_prevents_a_resumption_and_a_lossless_plan` and `an_unexecuted_entry_is_a_possible_loss_unless_a_kept_block_has_it`.
+**Tests.** `an_entry_that_no_certificate_leads_to_prevents_a_resumption_and_a_lossless_plan`, `an_entry_of_a_generation_without_any_journaled_block_prevents_a_resumption` and `an_unexecuted_entry_is_a_possible_loss_unless_a_kept_block_has_it`.

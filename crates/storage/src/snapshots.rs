@@ -65,6 +65,11 @@ impl Snapshots {
         height: Height,
         parts: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<SnapshotFile, StorageError> {
+        // Memory may hold the only state after a deletion. Without the journal, the node stops instead.
+        if self.list_heights().is_err() && self.volume.list_names("journal").is_ok() {
+            self.volume.create_directory(DIRECTORY)?;
+            self.volume.sync_directory("")?;
+        }
         let file = self.create_file(height, Format::Snapshot.encode_header(&height), parts)?;
         let mut others = self.list_heights()?.into_iter().rev().filter(|other| *other != height);
         others.try_for_each(|other| self.volume.remove_file(&get_path(other))).map(|()| file)

@@ -288,6 +288,7 @@ impl Replica {
     /// `entry` is the last one that the history held at the start.
     pub fn set_last_entry(&mut self, entry: Option<LogEntry>) {
         self.resumption.unexecuted_entry = entry;
+        self.resumption.entry_generation = self.generations.lineage.get_number();
     }
 
     fn set_safety_keys(&mut self, keyring: &Keyring) {

@@ -37,6 +37,8 @@ pub(super) struct Resumption {
     pub floor: ResumeFloor,
     /// The last entry that an earlier run has stored, until this run has executed its position.
     pub unexecuted_entry: Option<LogEntry>,
+    /// The stored generation at the start. Its plan had truncated the history, so that entry is its own.
+    pub entry_generation: u64,
     pub attestations: PlanAttestations,
     nonce: Option<Nonce>,
     /// The height of the highest block in the journal. A snapshot does not raise it.
@@ -103,6 +105,7 @@ impl Resumption {
             challenge: Barrier(randomness.sample_bytes()),
             floor: ResumeFloor::default(),
             unexecuted_entry: None,
+            entry_generation: 0,
             attestations: PlanAttestations::default(),
             nonce: None,
             journaled_height: Height(0),
@@ -212,11 +215,11 @@ impl Resumption {
         }
     }
 
-    /// Forgets the unexecuted entry once `chain` has its position, or if a generation of `lineage`
-    /// may have discarded it.
+    /// Forgets the unexecuted entry once `chain` has its position, or if a later generation of
+    /// `lineage` may have discarded it.
     pub fn remove_settled_entry(&mut self, chain: &ChainReader, lineage: &Lineage) {
         self.unexecuted_entry.take_if(|LogEntry { position, .. }| {
-            let shared_size = lineage.find_shared_log_size(chain.get_view().lineage.get_number());
+            let shared_size = lineage.find_shared_log_size(self.entry_generation);
             position.0 < chain.get_log_size() || shared_size.is_some_and(|size| position.0 >= size)
         });
     }

@@ -156,7 +156,8 @@ impl Diagnosis {
             let percent = 100.0 * sum_stake(&restarted).0 as f64 / total_stake as f64;
             text += &format!(
                 ". The validators that have restarted hold {percent:.1}%, and resume after \
-                 waiting up to 30 s for the others"
+                 waiting up to 30 s for the others, unless they log that their recovery plan lacks \
+                 attestations or that their journals have lost writes"
             );
         }
         Some(text)

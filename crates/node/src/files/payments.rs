@@ -182,7 +182,8 @@ fn parse_payments(bytes: &[u8]) -> Result<PaymentFile, String> {
             let line = str::from_utf8(line)
                 .map_err(|_| "the encoding is not UTF-8; save the file as CSV in UTF-8")?;
             // Concatenated files have further byte order marks, but a reference is the user's text.
-            let is_reference = header.as_ref().is_some_and(|header| header.reference_index == Some(0));
+            let is_reference =
+                header.as_ref().is_some_and(|header| header.reference_index == Some(0));
             let line = if is_reference { line } else { line.trim_start_matches('\u{feff}') };
             let is_padding = |character: char| {
                 character.is_whitespace()

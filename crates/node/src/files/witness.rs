@@ -64,13 +64,19 @@ fn compute_directory_id(data_directory: &Path) -> io::Result<Hash> {
     Ok(hash_parts(&[&encode(&(metadata.dev(), metadata.ino(), created_at_ns))]))
 }
 
-/// Returns the default hash if the file is empty or does not exist.
+/// Returns the default hash if the file does not exist.
 fn read_vm_generation(path: &Path) -> io::Result<Hash> {
     match File::open(path).and_then(read_limited) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Hash::default()),
-        Ok(bytes) if bytes.is_empty() => Ok(Hash::default()),
         result => Ok(hash_parts(&[&result?])),
     }
+}
+
+/// The service's first start creates an empty file, which is no restore. A witness still has that
+/// file's own hash, which release 0.6.0 requires.
+fn is_same_generation(first: Hash, second: Hash) -> bool {
+    let is_initial = |hash| hash == Hash::default() || hash == hash_parts(&[&[]]);
+    first == second || (is_initial(first) && is_initial(second))
 }
 
 fn read_limited(file: File) -> io::Result<Vec<u8>> {
@@ -191,15 +197,23 @@ impl WitnessFiles {
         file.set_len(content.len() as u64).map(|()| file)
     }
 
-    fn encode_content(&self, version: RecordVersion, is_current: bool) -> Vec<u8> {
-        let Self { vm_generation, directory_id, .. } = *self;
-        let format_version = WITNESS_FORMAT_VERSION;
+    fn encode_content(
+        &self,
+        version: RecordVersion,
+        is_current: bool,
+        vm_generation: Hash,
+    ) -> Vec<u8> {
+        let (format_version, directory_id) = (WITNESS_FORMAT_VERSION, self.directory_id);
         encode(&Content { format_version, vm_generation, directory_id, is_current, version })
     }
 
     /// The outer error means that an outdated witness remains, and the inner one that none does.
-    fn replace_witnesses(&self, update: &WitnessUpdate) -> io::Result<io::Result<()>> {
-        let content = self.encode_content(update.version, update.is_current);
+    fn replace_witnesses(
+        &self,
+        update: &WitnessUpdate,
+        vm_generation: Hash,
+    ) -> io::Result<io::Result<()>> {
+        let content = self.encode_content(update.version, update.is_current, vm_generation);
         let mut open_files = self.open_files.lock();
         let overwrite_file = |file: &File| {
             file.write_all_at(&content, 0).is_ok()
@@ -266,7 +280,9 @@ impl WitnessStore for WitnessFiles {
         };
         Some(match content {
             // A machine image may be copied between the generation of its key and the launch.
-            Content { vm_generation, .. } if vm_generation != self.vm_generation => {
+            Content { vm_generation, .. }
+                if !is_same_generation(vm_generation, self.vm_generation) =>
+            {
                 (!is_unused).then_some(Witness::Restored)?
             }
             _ if is_unused => Witness::Unused,
@@ -280,14 +296,15 @@ impl WitnessStore for WitnessFiles {
     }
 
     fn write_witnesses(&self, update: &WitnessUpdate) -> io::Result<()> {
-        if read_vm_generation(&self.vm_generation_file)? != self.vm_generation {
+        let vm_generation = read_vm_generation(&self.vm_generation_file)?;
+        if !is_same_generation(vm_generation, self.vm_generation) {
             return Err(io::Error::other(format!(
                 "{} has changed, so this process was restored from a snapshot of the machine's \
                  memory; its next start counts as restored",
                 self.vm_generation_file.display()
             )));
         }
-        let result = self.replace_witnesses(update)?;
+        let result = self.replace_witnesses(update, vm_generation)?;
         *self.write_error.lock() = result.err().map(|error| self.describe_error(error).to_string());
         Ok(())
     }
@@ -298,7 +315,11 @@ pub fn create_unused_witness(config: &Config, identity: &PublicKey) -> Result<()
     let files = WitnessFiles::open(config, Hash::default())?;
     let write = |directory| {
         let name = files.get_unused_file_name(identity);
-        files.create_file(&directory, &name, &files.encode_content(RecordVersion::default(), true))
+        files.create_file(
+            &directory,
+            &name,
+            &files.encode_content(RecordVersion::default(), true, files.vm_generation),
+        )
     };
     files.open_directory().and_then(write).map(drop).map_err(|error| files.describe_error(error))
 }
@@ -476,6 +497,8 @@ mod tests {
         // The first start of the service creates an empty file.
         std::fs::write(config.get_vm_generation_file(), "").unwrap();
         files.write_witnesses(&build_update(1)).unwrap();
+        let content: Content = decode(&std::fs::read(files.get_path(&KEY)).unwrap()).unwrap();
+        assert_eq!(content.vm_generation, hash_parts(&[b""]), "release 0.6.0 expects this hash");
         std::fs::write(config.get_vm_generation_file(), "2").unwrap();
         let error = files.write_witnesses(&build_update(2)).unwrap_err().to_string();
         assert!(error.contains("restored from a snapshot"), "{error}");

@@ -95,11 +95,18 @@ impl Plan {
     /// Returns how many entries of the history of `report` the plan keeps, if later ones may belong
     /// to a discarded history.
     pub(crate) fn find_kept_log_size(&self, report: &Report) -> Option<u64> {
+        report.find_kept_log_size(&self.lineage)
+    }
+}
+
+impl Report {
+    /// Like [`Plan::find_kept_log_size`], for a plan with `lineage`.
+    pub(super) fn find_kept_log_size(&self, lineage: &Lineage) -> Option<u64> {
         // A power loss can leave the entries of a generation without any of its blocks.
-        let stored_number = report.state.lineage.get_number();
-        self.lineage.find_shared_log_size(match self.lineage.has_generation(stored_number) {
+        let stored_number = self.state.lineage.get_number();
+        lineage.find_shared_log_size(match lineage.has_generation(stored_number) {
             true => stored_number,
-            false => report.find_started_lineage().get_number(),
+            false => self.find_started_lineage().get_number(),
         })
     }
 }

@@ -166,8 +166,7 @@ impl Plan {
                 summary.possible_loss.push(text);
             }
             summary.possible_loss.extend(report.describe_conflict(file));
-            let kept_size =
-                lineage.find_shared_log_size(report.find_started_lineage().get_number());
+            let kept_size = report.find_kept_log_size(&lineage);
             if let Some(entry @ LogEntry { position, .. }) = &report.unexecuted_entry
                 && (summary.log_size..kept_size.unwrap_or(u64::MAX)).contains(&position.0)
                 && !blocks.iter().any(|block| is_block_of_entry(block, entry))

@@ -107,3 +107,15 @@ fn the_loss_of_an_earlier_journal_segment_is_found_unless_it_was_pruned() {
     storage.journal.check_files().unwrap_err();
     record_vote(&storage).unwrap_err();
 }
+
+#[test]
+fn a_base_recreates_a_deleted_snapshot_directory() {
+    for (script, is_written) in [("rm -r data/snapshots", true), ("rm -r data", false)] {
+        let parent = tempfile::tempdir().unwrap();
+        let storage = open_with_backup(parent.path());
+        run_script(parent.path(), script);
+        assert_eq!(storage.snapshots.write(Height(2), [b"chunk"]).is_ok(), is_written, "{script}");
+        assert_eq!(storage.snapshots.list_heights().ok(), is_written.then(|| vec![Height(2)]));
+        assert_eq!(parent.path().join("data").exists(), is_written);
+    }
+}

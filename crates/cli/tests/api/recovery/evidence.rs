@@ -53,8 +53,25 @@ async fn lost_disks_resume_from_a_plan_only_once_the_intact_stake_has_applied_it
 #[tokio::test(flavor = "multi_thread")]
 async fn an_entry_that_no_certificate_leads_to_prevents_a_resumption_and_a_lossless_plan()
 -> Result<()> {
+    check_uncertified_entry(false).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_entry_of_a_generation_without_any_journaled_block_prevents_a_resumption() -> Result<()>
+{
+    check_uncertified_entry(true).await
+}
+
+/// With `is_recovered`, the journals return to the application of a plan that begins a generation.
+async fn check_uncertified_entry(is_recovered: bool) -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     let (commits, nodes) = (cluster.commit_transfers(1..3).await?, &cluster.nodes);
+    if is_recovered {
+        let command = format_apply_command(&plan_recovery(&cluster, &[]).await?);
+        for local in nodes {
+            run_command(&local.directory, &format!("{command} --accept-loss"), 0).await?;
+        }
+    }
     back_up_nodes(&cluster).await?;
     let position = cluster.commit_transfers(3..4).await?[0].position;
     for node in cluster.client.get_nodes() {
