@@ -11,3 +11,7 @@ responded with `RetiredKey`, and the checkpoint was dropped.
 **Test.** `contracts/test/relayer-providers.test.ts` runs the forks of `vectors/provider_cases.json`.
 
 **Cost.** One more request in each step for a node whose epoch is below the contract's.
+
+**Limits.** From reading, and not reproduced: a listed node that stays on a discarded history now also makes the relayer halt a contract on the recovered chain
+after that node's key is retired. The relayer already reported two nodes whose checkpoints conflict by their fields, and the contract accepts such a report from
+anyone for one trusting period. Neither orders histories by generation.

@@ -34,7 +34,7 @@ interface History {
   checkpoint: SignedMessage;
   /** The server delays its checkpoint by this time. */
   delayMs?: number;
-  /** The generation of its accounts' pages, which are empty. */
+  /** The generation of its pages, which are empty. */
   pageGeneration?: number;
 }
 
@@ -272,6 +272,20 @@ test("a page can neither invent a generation nor hide that its cursor is replace
     const result = light.fetchEntries(account, { position, generation });
     if (expectedError) await assert.rejects(result, expectedError);
     else assert.equal((await result).generation, pageGeneration);
+  }
+  // An empty page of the whole log is valid only at its end.
+  for (const [history, generation] of [
+    [discarded, 0],
+    [recovered, 10],
+  ] as const) {
+    const cursor = { position: decodeCheckpoint(history.checkpoint.message).log_size, generation };
+    const fetchPage = async (pageGeneration: number) =>
+      (await startClient(context, initialState, [{ ...history, pageGeneration }])).fetchEntries(
+        undefined,
+        cursor,
+      );
+    assert.equal((await fetchPage(generation)).generation, generation);
+    await assert.rejects(fetchPage(99), { code: "stale", message: /sent generation 99/ });
   }
   const histories = [99, 10].map((pageGeneration) => ({ ...recovered, pageGeneration }));
   const stateWithoutPreimage = await followHistory(context, withholdPreimages(recovered));

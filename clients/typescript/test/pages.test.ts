@@ -84,6 +84,16 @@ test("the light client skips a node with an invalid page, and believes no claim 
     retryable: true,
     resumeFrom: undefined,
   });
+  const single = new LightClient(
+    page.state,
+    createClient(urls.slice(2), { retryTimeoutMs: 0 }),
+    () => now_ms,
+  );
+  await assert.rejects(single.fetchEntries(undefined, getNextCursor(page)), {
+    code: "stale",
+    message: /claims a recovery that no handoff proves/,
+    resumeFrom: undefined,
+  });
 });
 
 test("a backlog needs one comparison, and no unsigned root can replace the trusted log", async (context) => {
