@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Fills target/known-bugs with the scripts' Python environment, their two Rust programs, and links to the
+# Fills target/known-bugs with the scripts' Python environment, the mock peer, and links to the
 # programs that other CI stages build.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -14,16 +14,13 @@ ln -sf "$PWD"/target/release/{handoff,handoff-key-value} "$output_directory/bin"
 ln -sf "$PWD/target/release-0.5.0/source/target/debug/handoff" "$output_directory/bin/handoff-0.5.0"
 ln -sf "$(type -p minio || echo "$PWD/target/minio/bin/minio")" "$output_directory/bin/minio"
 
-# The programs join a copy of the workspace, so that they use its lock file without entering the product.
-rm -rf "$workspace/crates"
+# The mock peer joins a copy of the workspace, so that it uses the lock file without entering the product.
+rm -rf "$workspace/crates" "$output_directory/bin/mock-peer"
 cp -pR Cargo.toml Cargo.lock crates "$workspace"
-cp -pR known_bugs/harness/{mock_peer,rust_client} "$workspace/crates"
+cp -pR known_bugs/harness/mock_peer "$workspace/crates"
 cd "$workspace"
-for program in mock-peer rust-client; do
-  rm -f "$output_directory/bin/$program"
-  if CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_OPT_LEVEL=1 cargo build --release --target-dir target --package "$program"; then
-    cp "target/release/$program" "$output_directory/bin"
-  else
-    echo "NOTE: $program does not build, so the set-up of the known bugs that use it fails"
-  fi
-done
+if CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_OPT_LEVEL=1 cargo build --release --target-dir target --package mock-peer; then
+  cp target/release/mock-peer "$output_directory/bin"
+else
+  echo "NOTE: mock-peer does not build, so the set-up of the known bugs that use it fails"
+fi
