@@ -1,6 +1,6 @@
 """Expected: A peer without stake raises the median commit latency at most tenfold.
 
-Actual: A peer without stake raises the whole chain's commit latency about 60 times, by requesting stream receipts.
+Actual: A peer without stake raises the whole chain's commit latency 3 to 70 times, by requesting stream receipts.
 
 --control sends the same messages without a request for a receipt.
 """
