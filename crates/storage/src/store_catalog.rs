@@ -1,4 +1,4 @@
-//! What a node records about its object stores. All of it can be recomputed.
+//! What a node records about its object stores. No entry depends on it.
 //!
 //! A catalog file is an array of slots of one frame each, which are written without a sync. A hole,
 //! a torn write and damage are all absent slots.
@@ -12,6 +12,7 @@ use crate::volume::Volume;
 use crate::{Storage, StorageError};
 
 const HEADER_BYTES: u64 = FRAME_OVERHEAD as u64 + 12;
+const PROGRESS_PREFIX: &str = "history/store-progress-";
 
 pub struct StoreCatalog {
     volume: Volume,
@@ -70,7 +71,19 @@ impl StoreCatalog {
 
     /// Returns the path of a record in the data directory.
     pub fn get_progress_path(store_key: Hash) -> String {
-        format!("history/store-progress-{store_key}")
+        format!("{PROGRESS_PREFIX}{store_key}")
+    }
+
+    /// Lists the paths of all records, including damaged ones.
+    pub fn list_progress_paths(&self) -> Result<Vec<String>, StorageError> {
+        let names = self.volume.list_names("history")?.into_iter();
+        let paths = names.map(|name| format!("history/{name}"));
+        Ok(paths.filter(|path| path.starts_with(PROGRESS_PREFIX)).collect())
+    }
+
+    /// Whether the record exists, even if it is damaged.
+    pub fn has_progress(&self, store_key: Hash) -> Result<bool, StorageError> {
+        Ok(self.volume.find_file(&Self::get_progress_path(store_key))?.is_some())
     }
 
     pub fn read_progress<T: BorshDeserialize>(

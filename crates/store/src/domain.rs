@@ -56,6 +56,15 @@ pub struct MountLocation {
     mount_point: String,
 }
 
+impl MountLocation {
+    /// Whether `other` is another source that is mounted on a directory of this mount.
+    pub fn is_covered_by(&self, other: &Self) -> bool {
+        self.source != other.source
+            && self.mount_point != other.mount_point
+            && Path::new(&other.mount_point).starts_with(&self.mount_point)
+    }
+}
+
 impl std::fmt::Display for MountLocation {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(formatter, "{}[{}] at {}", self.source, self.root, self.mount_point)
@@ -152,12 +161,13 @@ impl Mount {
         let mut devices = vec![sysfs.join("dev/block").join(&self.device)];
         match &*self.file_system_type {
             "tmpfs" | "ramfs" | "devtmpfs" | "rootfs" => return FailureDomain::Memory,
-            "overlay" | "fuse.fuse-overlayfs" => return FailureDomain::AnyDisk,
+            "overlay" | "fuse.fuse-overlayfs" | "ecryptfs" => return FailureDomain::AnyDisk,
             "nfs" | "nfs4" | "cifs" | "smb3" => {
                 let host = get_prefix(source.trim_start_matches('/'), '/').unwrap_or_default();
                 return FailureDomain::Server(host.trim_end_matches(':').to_lowercase());
             }
             "zfs" => names.extend(get_prefix(source, '/').map(|pool| format!("pool {pool}"))),
+            "virtiofs" | "9p" => _ = names.insert("the host of this virtual machine".into()),
             "btrfs" => devices = list_btrfs_devices(sysfs, source),
             _ => {}
         }
@@ -242,6 +252,27 @@ mod tests {
         }
         let is_counted = |id| find_domain(id).find_uncounted_reason(&find_domain(13)).is_none();
         assert_eq!([1, 7, 10].map(is_counted), [false, false, true]);
+    }
+
+    #[test]
+    fn stacked_file_systems_and_directories_of_the_host_are_not_independent() {
+        let table = "1 0 0:1 / /a rw - virtiofs a rw\n2 0 0:2 / /b rw - 9p b rw\n3 0 0:3 / /c rw - ecryptfs /d rw";
+        let sysfs = create_sysfs().unwrap();
+        let [virtiofs, plan9, ecryptfs] =
+            ["1", "2", "3"].map(|id| Mount::parse(table, id).unwrap().find_domain_in(sysfs.path()));
+        assert!(virtiofs.overlaps_domain(&plan9));
+        assert_eq!(ecryptfs, FailureDomain::AnyDisk);
+    }
+
+    #[test]
+    fn a_mount_covers_only_another_source_above_its_mount_point() {
+        let [root, partition, volume] =
+            ["1", "2", "3"].map(|id| Mount::parse(TABLE, id).unwrap().location);
+        let bind_mount = MountLocation { mount_point: "/store".into(), ..root.clone() };
+        let renamed = MountLocation { source: "/dev/sdb2".into(), ..partition.clone() };
+        assert!(root.is_covered_by(&partition));
+        assert!(!partition.is_covered_by(&root) && !volume.is_covered_by(&partition));
+        assert!(!root.is_covered_by(&bind_mount) && !renamed.is_covered_by(&partition));
     }
 
     #[test]

@@ -53,15 +53,21 @@ pub(crate) struct Damage {
     pub retry_at: Instant,
 }
 
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub(crate) struct Identity {
     pub hash: Hash,
     pub domain: FailureDomain,
+    /// The record that marks a directory as provisional: a mount may yet hide its objects.
+    pub marker_path: Option<String>,
 }
 
 #[derive(Default)]
 pub(crate) struct StoreState {
     pub identity: Option<Identity>,
+    /// The identity that a directory on this node's disk had, which is known also if it fails.
+    pub recorded_local_identity: Option<Hash>,
+    /// A provisional identity whose marker does not fit on the full disk.
+    pub unmarked_identity: Option<Hash>,
     /// The identities of other stores that this store's bucket lacks, the newest first.
     pub absent_identities: Vec<Hash>,
     pub responded_at: Option<Instant>,
@@ -114,10 +120,24 @@ impl StoreState {
         damaged.map(|(index, _)| *index)
     }
 
+    /// Whether the store has an identity that is not provisional.
+    fn is_established(&self) -> bool {
+        self.identity.as_ref().is_some_and(|identity| identity.marker_path.is_none())
+    }
+
+    fn has_recent_verification(&self, index: u64) -> bool {
+        (self.verifications.get(&index))
+            .is_some_and(|verification| verification.confirmed_at.elapsed() < CONFIRMATION_LIFETIME)
+    }
+
     /// Discards what is known about the objects, unless `identity` is the present one.
     pub fn update_identity(&mut self, identity: Identity) {
-        if self.identity.as_ref() != Some(&identity) {
-            (self.identity, self.unpublished, self.absent_positions) = (Some(identity), None, None);
+        let is_same = (self.identity.as_ref()).is_some_and(|present| {
+            (present.hash, &present.domain) == (identity.hash, &identity.domain)
+        });
+        self.identity = Some(identity);
+        if !is_same {
+            (self.unpublished, self.absent_positions) = (None, None);
             self.absent_identities.clear();
             self.present_subtrees.clear();
             self.verifications.clear();
@@ -177,7 +197,9 @@ pub struct StoreTraffic {
 
 pub struct Stores {
     pub(crate) stores: Vec<Store>,
-    data_domain: FailureDomain,
+    pub(crate) data_domain: FailureDomain,
+    /// It is `None` until the first store is identified.
+    pub(crate) has_earlier_stores: Mutex<Option<bool>>,
     /// The subtrees that pruning needs verified, the most urgent first.
     pub(crate) demand: Mutex<Vec<u64>>,
     pub(crate) retained_start: AtomicU64,
@@ -233,6 +255,7 @@ impl Stores {
         let mut stores = Self {
             stores: Vec::new(),
             data_domain,
+            has_earlier_stores: Mutex::default(),
             demand: Mutex::default(),
             retained_start: u64::MAX.into(),
             is_restoring: false.into(),
@@ -312,6 +335,11 @@ impl ObjectStores for Stores {
         let states: Vec<_> = guards.iter().map(|state| &**state).collect();
         let groups = self.group_copies(&states);
         let is_recent = |time: Instant| time.elapsed() < CONFIRMATION_LIFETIME;
+        let established = Vec::from_iter(states.iter().filter(|state| state.is_established()));
+        let is_established_store_failing = states.iter().all(|state| {
+            state.errors.contains_key(&Task::Verifier)
+                || (state.identity.is_some() && !state.is_established())
+        });
         let build_report = |(index, state): (usize, &StoreState)| {
             let local_reason = (state.identity.as_ref())
                 .and_then(|identity| identity.domain.find_uncounted_reason(&self.data_domain));
@@ -321,19 +349,29 @@ impl ObjectStores for Stores {
                 let reason = self.find_shared_reason(&states, [index, other_index])?;
                 Some(format!("{reason} {}", self.stores[other_index].bucket.name))
             });
-            let verified = state
-                .verifications
-                .iter()
-                .filter(|(_, verification)| is_recent(verification.confirmed_at));
+            let marker_path =
+                state.identity.as_ref().and_then(|identity| identity.marker_path.as_ref());
+            let provisional_reason = marker_path.filter(|_| is_established_store_failing).map(|path| {
+                format!(
+                    "its `identity` is new to this node, as that of an unmounted disk would be: mount \
+                     the disk, or delete {path} in data_directory if the store is new or emptied"
+                )
+            });
+            // No subtree is pruned on the evidence of provisional directories alone.
+            let verified = state.verifications.keys().copied().filter(|index| {
+                state.has_recent_verification(*index)
+                    && established.iter().any(|other| other.has_recent_verification(*index))
+            });
             let count_entries = |positions: &Vec<Range<u64>>| {
                 positions.iter().map(|range| range.end - range.start).sum()
             };
             let is_publishing = state.errors.keys().all(|task| *task > Task::Publisher);
             StoreReport {
-                identity: state.identity.as_ref().map(|identity| identity.hash),
+                identity: (state.identity.as_ref().map(|identity| identity.hash))
+                    .or(state.recorded_local_identity),
                 copy_index: (state.identity.is_some() && local_reason.is_none())
                     .then_some(groups[index]),
-                verified_ranges: join_subtrees(verified.map(|(index, _)| *index)),
+                verified_ranges: join_subtrees(verified),
                 is_reachable: state.responded_at.is_some_and(is_recent),
                 is_verifying: state.is_verifying && !state.errors.contains_key(&Task::Verifier),
                 unpublished_start: (state.find_first_unpublished())
@@ -345,7 +383,9 @@ impl ObjectStores for Stores {
                     && state.errors.is_empty(),
                 status: StoreStatus {
                     name: self.stores[index].bucket.name.clone(),
-                    uncounted_reason: local_reason.map(String::from).or(shared_reason),
+                    uncounted_reason: provisional_reason
+                        .or(local_reason.map(String::from))
+                        .or(shared_reason),
                     error: state.errors.values().next().cloned(),
                     unpublished_entry_count: state.absent_positions.as_ref().map(count_entries),
                     damaged_positions: join_subtrees(state.iter_damaged()),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::client::{HttpClient, HttpConnector};
 use object_store::{ClientOptions, RetryConfig};
+use reqwest::Url;
 
 use super::response_limits::LimitedClient;
 use super::{Backend, FailureDomain, REQUEST_TIMEOUT, ReadVariable};
@@ -23,6 +24,28 @@ impl HttpConnector for Connector {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
         Ok(HttpClient::new(LimitedClient(self.0.clone())))
     }
+}
+
+/// Whether `host` is an endpoint of Amazon S3, such as `s3.dualstack.eu-central-1.amazonaws.com`. The
+/// domain also has the names of customers' machines and load balancers.
+fn is_amazon_s3(host: &str) -> bool {
+    let Some(name) = host.strip_suffix(".amazonaws.com") else { return false };
+    let labels = Vec::from_iter(name.split('.').filter(|label| *label != "dualstack"));
+    let is_region = |label: &str| label.contains('-') && !label.starts_with("compute");
+    match labels[..] {
+        [service] => service == "s3" || service.starts_with("s3-"),
+        ["s3" | "s3-fips", region] | [_, _, "s3", region, "vpce"] => is_region(region),
+        _ => false,
+    }
+}
+
+/// Returns the server behind `endpoint`, which may be one machine. Amazon's buckets share none.
+fn find_server(endpoint: &Url) -> Option<String> {
+    let host = endpoint.host_str().unwrap_or_default().trim_end_matches('.');
+    let is_loopback = ["localhost", "127.0.0.1", "[::1]"].contains(&host);
+    let port = endpoint.port_or_known_default().unwrap_or_default();
+    (!is_amazon_s3(host))
+        .then(|| format!("{}:{port}", if is_loopback { "localhost" } else { host }))
 }
 
 pub(super) fn build_client(
@@ -90,10 +113,7 @@ pub(super) fn build_client(
             retry_timeout: REQUEST_TIMEOUT,
             ..Default::default()
         });
-    // Amazon's buckets share no server. Every other endpoint may be one machine.
-    let server = (endpoint.as_ref())
-        .filter(|url| !url.host_str().is_some_and(|host| host.ends_with(".amazonaws.com")))
-        .map_or(format!("s3://{bucket}"), |url| url.origin().ascii_serialization());
+    let server = endpoint.as_ref().and_then(find_server).unwrap_or(format!("s3://{bucket}"));
     let endpoint = endpoint.map(String::from);
     if let Some(endpoint) = &endpoint {
         builder = builder.with_endpoint(endpoint);
@@ -114,4 +134,29 @@ pub(super) fn build_client(
     let store = builder.build().map_err(|error| error.to_string())?;
     let secrets = token.into_iter().chain([secret_key, key_id]).collect();
     Ok((Backend::S3 { domain: FailureDomain::Server(server), bucket, secrets }, store))
+}
+
+#[cfg(test)]
+mod tests {
+    fn find_server(host: &str) -> Option<String> {
+        super::find_server(&format!("http://{host}:9000").parse().unwrap())
+    }
+
+    #[test]
+    fn only_the_endpoints_of_s3_are_no_server() {
+        for name in
+            ["s3", "s3-eu-west-1", "s3.dualstack.eu-west-1", "bucket.vpce-1.s3.us-east-1.vpce"]
+        {
+            assert_eq!(find_server(&format!("{name}.amazonaws.com")), None, "{name}");
+        }
+        for name in ["ec2-192-0-2-1.compute-1", "s3-1.us-east-1.elb", "s3-1.elb.us-east-1"] {
+            assert!(find_server(&format!("{name}.amazonaws.com")).is_some(), "{name}");
+        }
+    }
+
+    #[test]
+    fn the_names_of_the_loopback_address_are_one_server() {
+        assert_eq!(["127.0.0.1", "[::1]"].map(find_server), ["localhost"; 2].map(find_server));
+        assert_ne!(find_server("192.0.2.1"), find_server("localhost"));
+    }
 }

@@ -47,7 +47,7 @@ pub struct Publisher<'a> {
     identity: Option<Hash>,
     /// The subtrees that this node has indexed, and has written unless the store is read-only.
     progress: Progress,
-    /// The subtrees that this node has found in the store without writing them.
+    /// The subtrees that this node has found in the store, or has read back after writing them.
     confirmed: Progress,
     randomness: Randomness,
 }
@@ -94,14 +94,18 @@ impl<'a> Publisher<'a> {
         Ok(root)
     }
 
-    /// Returns the subtrees that the other stores have, and whether each has responded or failed.
-    fn list_other_subtrees(&self) -> (Vec<Range<u64>>, bool) {
+    /// Returns the subtrees that the other stores have, and whether each has responded or failed. One
+    /// that has failed before its records were loaded may have each of the `count` subtrees.
+    fn list_other_subtrees(&self, count: u64) -> (Vec<Range<u64>>, bool) {
         let (mut subtrees, mut is_complete) = (Vec::new(), true);
         for other in self.log.stores.stores.iter().filter(|other| !std::ptr::eq(*other, self.store))
         {
             let state = other.state.lock();
             is_complete &= state.unpublished.is_some() || !state.errors.is_empty();
             subtrees.extend_from_slice(&state.present_subtrees);
+            if state.unpublished.is_none() && !state.errors.is_empty() {
+                subtrees.push(0..count);
+            }
         }
         (join_ranges(&subtrees), is_complete)
     }
@@ -110,10 +114,12 @@ impl<'a> Publisher<'a> {
         let (history, is_read_only) = (&self.log.history, self.store.bucket.config.read_only);
         let (count, whole) = (history.count_subtrees(), self.log.list_local_subtrees());
         let unpublished = subtract_ranges(&whole, &self.progress.subtrees);
-        let written = if is_read_only { &[] } else { &self.progress.subtrees[..] };
+        // Release 0.6.0 recorded subtrees in `progress` without reading them.
+        let needs_confirmation = is_read_only || self.log.settings.verifies_publications;
+        let written = if needs_confirmation { &[] } else { &self.progress.subtrees[..] };
         let present = join_ranges(written.iter().chain(&self.confirmed.subtrees));
 
-        let (other_subtrees, is_count_known) = self.list_other_subtrees();
+        let (other_subtrees, is_count_known) = self.list_other_subtrees(count);
         let incomplete = [count * SUBTREE_LENGTH..u64::MAX; 1];
         let stored = subtract_ranges(&history.list_stored(), &incomplete);
         let other_positions = Vec::from_iter(other_subtrees.iter().map(convert_to_positions));
@@ -195,16 +201,28 @@ impl<'a> Publisher<'a> {
         if results.iter().any(Result::is_ok) && !self.store.bucket.config.read_only {
             self.store.check_identity(identity)?;
         }
+        let is_verified =
+            self.log.settings.verifies_publications && !self.store.bucket.config.read_only;
         let mut outcome = Ok(());
         for (index, result) in indices.into_iter().zip(results) {
             match result {
-                Ok(root) => self.progress.insert_subtree(index, root),
+                Ok(root) => {
+                    self.progress.insert_subtree(index, root);
+                    if is_verified
+                        && !self.confirmed.subtrees.iter().any(|range| range.contains(&index))
+                    {
+                        self.confirmed.insert_subtree(index, root);
+                    }
+                }
                 Err(error) => outcome = Err(error),
             }
         }
         // Pruning may delete these entries next, and only a download could then replace their records.
         self.log.catalog.sync_slots(0)?;
         self.log.catalog.write_progress(self.compute_keys(identity)[0], &self.progress)?;
+        if is_verified {
+            self.log.catalog.write_progress(self.compute_keys(identity)[1], &self.confirmed)?;
+        }
         outcome
     }
 

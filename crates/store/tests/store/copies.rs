@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use handoff_storage::SUBTREE_LENGTH;
+use handoff_storage::{Disk, SUBTREE_LENGTH, StoreCatalog};
 use handoff_store::StoreConfig;
 use handoff_sync::ObjectStores;
 
@@ -20,7 +20,8 @@ fn list_copies(configs: &[StoreConfig], data_directory: &Path) -> Vec<(Option<us
         .collect()
 }
 
-/// A container's file system is an overlay, on which no directory is a copy.
+/// A container's file system is an overlay, on which no directory is a copy. The unit tests of `domain`
+/// cover disks on every host.
 fn is_on_overlay(directory: &Path) -> bool {
     const OVERLAYFS_SUPER_MAGIC: u32 = 0x794c_7630;
     rustix::fs::statfs(directory).unwrap().f_type as u32 == OVERLAYFS_SUPER_MAGIC
@@ -107,9 +108,101 @@ fn an_empty_mount_point_receives_nothing_until_the_operator_declares_it_new() {
 
         set_target(below.path());
         wait_until(|| node.get_report(0).status.error.is_some_and(|other| other == error));
-        handoff_storage::Disk::remove_file(&disk, record_path).unwrap();
+        Disk::remove_file(&disk, record_path).unwrap();
         wait_until(|| list_objects(&below, "log").len() == 1);
     });
+}
+
+/// Waits until the store at index 0 has verified the demanded subtrees or has a provisional identity,
+/// and returns the path of its marker.
+fn find_marker_path(node: &Node) -> Option<String> {
+    let mut marker_path = None;
+    wait_until(|| {
+        let report = node.get_report(0);
+        let reason = report.status.uncounted_reason.unwrap_or_default();
+        marker_path = reason.split(' ').find(|word| word.starts_with("history/")).map(String::from);
+        marker_path.is_some() || !report.verified_ranges.is_empty()
+    });
+    marker_path
+}
+
+/// The mount of a file server's client is unchanged, and release 0.6.0 kept no record of a mount.
+#[test]
+fn a_directory_with_a_new_identity_confirms_nothing_alone() {
+    for has_directory_record in [true, false] {
+        let (parent, (disk, _)) = (create_directory(), create_disk(SUBTREE_LENGTH, build_entry));
+        let [store, original, bare] =
+            ["store", "original", "bare"].map(|name| parent.path().join(name));
+        let run_node = |check: &dyn Fn(&Node)| {
+            let node = Node::open(&disk, &[build_config(&store)]);
+            node.stores.set_verification_demand([0..SUBTREE_LENGTH, 0..0, 0..0]);
+            node.run_tasks_during(|| {
+                node.wait_for_publication();
+                check(&node);
+            });
+        };
+        std::fs::create_dir(&store).unwrap();
+        run_node(&|node| assert_eq!(find_marker_path(node), None));
+        if !has_directory_record {
+            let key =
+                handoff_crypto::hash_parts(&[b"directory", store.as_os_str().as_encoded_bytes()]);
+            Disk::remove_file(&disk, &StoreCatalog::get_progress_path(key)).unwrap();
+        }
+        std::fs::rename(&store, &original).unwrap();
+        std::fs::create_dir(&store).unwrap();
+        // The marker survives a restart.
+        for _ in 0..2 {
+            run_node(&|node| {
+                assert!(find_marker_path(node).is_some());
+                wait_until(|| {
+                    node.count_read_bytes() > SUBTREE_LENGTH && !node.get_report(0).is_verifying
+                });
+                assert_eq!(node.get_report(0).verified_ranges, []);
+            });
+        }
+        std::fs::rename(&store, &bare).unwrap();
+        std::fs::rename(&original, &store).unwrap();
+        run_node(&|node| assert_eq!(find_marker_path(node), None));
+
+        std::fs::rename(&store, &original).unwrap();
+        std::fs::rename(&bare, &store).unwrap();
+        run_node(&|node| {
+            Disk::remove_file(&disk, &find_marker_path(node).unwrap()).unwrap();
+            wait_until(|| !node.get_report(0).verified_ranges.is_empty());
+        });
+    }
+}
+
+#[test]
+fn an_emptied_directory_counts_beside_an_unchanged_store() {
+    let (store, (disk, _)) = (create_directory(), create_disk(SUBTREE_LENGTH, build_entry));
+    let configs = [build_config(&store), Server::default().add_endpoint("s3://bucket")];
+    let node = Node::open(&disk, &configs);
+    node.run_tasks_during(|| node.wait_for_publication());
+    drop(node);
+    std::fs::remove_dir_all(&store).unwrap();
+    std::fs::create_dir(&store).unwrap();
+    let node = Node::open(&disk, &configs);
+    node.stores.set_verification_demand([0..SUBTREE_LENGTH, 0..0, 0..0]);
+    node.run_tasks_during(|| assert_eq!(find_marker_path(&node), None));
+}
+
+/// An archive reports these identities, so that its peers do not count its disk twice.
+#[test]
+fn a_failed_directory_on_the_data_disk_keeps_its_identity() {
+    let (parent, (disk, _)) = (create_directory(), create_disk(0, build_entry));
+    let store = parent.path().join("store");
+    std::fs::create_dir(&store).unwrap();
+    let open_node = || Node::open_at(&disk, &[build_config(&store)], parent.path());
+    let node = open_node();
+    node.run_tasks_during(|| node.wait_for_publication());
+    let expected_identity = node.get_report(0).identity;
+    drop(node);
+    std::fs::remove_dir_all(&store).unwrap();
+    let node = open_node();
+    node.run_tasks_during(|| wait_until(|| node.get_report(0).status.error.is_some()));
+    let report = node.get_report(0);
+    assert_eq!((report.identity, report.copy_index), (expected_identity, None));
 }
 
 #[test]

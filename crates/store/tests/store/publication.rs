@@ -134,3 +134,38 @@ fn the_count_of_a_replaced_bucket_covers_what_the_node_has_pruned() {
         );
     });
 }
+
+#[test]
+fn the_count_of_a_replaced_bucket_covers_a_store_that_fails_since_the_start() {
+    let (servers, (disk, _)) =
+        ([Server::default(), Server::default()], create_disk(SUBTREE_LENGTH, build_entry));
+    let configs = servers.each_ref().map(|server| server.add_endpoint("s3://bucket"));
+    let node = Node::open(&disk, &configs);
+    node.run_tasks_during(|| node.wait_for_publication());
+    node.prune_subtrees(1);
+    drop(node);
+    servers[0].0.lock().objects.clear();
+    servers[1].0.lock().read_failure = Some(("/bucket", 403));
+    let node = Node::open(&disk, &configs);
+    node.run_tasks_during(|| assert_eq!(read_first_count(&node, 0), SUBTREE_LENGTH));
+}
+
+/// Release 0.6.0 wrote only the first of the publisher's two records.
+#[test]
+fn a_publication_that_was_never_read_back_is_verified_before_it_counts() {
+    let (server, (disk, _)) = (Server::default(), create_disk(SUBTREE_LENGTH, build_entry));
+    let configs = [server.add_endpoint("s3://bucket")];
+    let node = Node::open(&disk, &configs);
+    node.run_tasks_during(|| node.wait_for_publication());
+    let key = handoff_crypto::hash_parts(&[&node.get_report(0).identity.unwrap().0, b"confirmed"]);
+    drop(node);
+    let path = handoff_storage::StoreCatalog::get_progress_path(key);
+    handoff_storage::Disk::remove_file(&disk, &path).unwrap();
+    server.0.lock().read_failure = Some(("/log/", 500));
+    let node = Node::open(&disk, &configs);
+    node.run_tasks_during(|| {
+        assert_eq!(read_first_count(&node, 0), SUBTREE_LENGTH);
+        server.0.lock().read_failure = None;
+        node.wait_for_unpublished_count(0, 0);
+    });
+}
