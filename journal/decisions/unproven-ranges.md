@@ -45,9 +45,11 @@ The same check lets the stores use a subtree that overlaps a range, if its root 
 
 | The node's state | Marked |
 | --- | --- |
-| Its epoch began before protocol version 5, or with another handoff | Everything since the last shared handoff, because a recovery by 0.5.0 began no generation |
+| Its epoch began with another handoff, or before protocol version 5 | Everything since the last shared handoff, because a recovery by 0.5.0 began no generation |
 | Otherwise, if the snapshot has a generation, or a plan has marked the head | What is stored above the executed log |
 | Otherwise | Nothing |
+
+Neither a version nor a generation counts for unexecuted entries that [continue a signed entry of a later epoch](../bugs/lost-state-hides-newest-entries.md).
 
 I considered marking the entries since the last handoff whenever no peer has the linking page. That would hide intact entries in plain use: a node that keeps its log and is stopped for longer than
 its peers' retention has the only copy of them. Under the guarantees' assumptions they cannot be discarded, by Theorem 1 within a generation and by the lineage across generations.

@@ -94,7 +94,7 @@ impl Executor {
                 .record_conflict(Conflict::ShorterLog { executed_size, checkpoint }));
         }
         self.storage.history.compare_frontier(chain.get_frontier())?;
-        self.storage.history.mark_unproven(self.find_unproven_positions(&chain))?;
+        self.storage.history.mark_unproven(self.find_unproven_positions(&chain)?)?;
         let mut logs = list_handoff_logs(&chain);
         logs.push((log_size, chain.get_frontier().compute_root()));
         self.storage.history.release_prefixes(&logs)?;
@@ -104,24 +104,44 @@ impl Executor {
 
     /// Returns the positions below the log of the later `chain` whose stored entries a recovery may
     /// have discarded. A frontier beyond a gap does not show that.
-    fn find_unproven_positions(&self, chain: &Chain) -> Range<u64> {
+    fn find_unproven_positions(&self, chain: &Chain) -> Result<Range<u64>, StorageError> {
         let (view, executed_size) = (self.chain.get_view(), self.chain.get_log_size());
         let end = self.initial_history_size.clamp(executed_size, chain.get_log_size());
         let pairs = iter_statements(&self.chain).zip(iter_statements(chain));
         let last_shared = pairs.take_while(|(own, other)| own == other).last();
         let (shared_epoch, shared_size) =
             last_shared.map_or((Epoch(0), 0), |(shared, _)| (shared.epoch, shared.log_size));
+        // After a damaged snapshot, the state is that of genesis, and only the history is recent.
+        let has_recent_entry = self.has_entry_after_recoveries(chain, end)?;
         // A recovery by release 0.5.0 or earlier began no generation, so only the handoffs show it.
-        if shared_epoch < view.get_epoch()
-            || !view.protocol_version.has_feature(Feature::StatementVoteDomain)
-        {
-            return shared_size..end;
+        let may_lack_generation = !view.protocol_version.has_feature(Feature::StatementVoteDomain)
+            && (shared_size < executed_size || !has_recent_entry);
+        if shared_epoch < view.get_epoch() || may_lack_generation {
+            return Ok(shared_size..end);
         }
         // The lineage shows whether the executed log is discarded, but not whether later entries are.
-        let history = &self.storage.history;
-        let may_be_discarded = chain.get_view().lineage.get_number() > 0
-            || history.find_first_unproven(executed_size.saturating_sub(1)..u64::MAX).is_some();
-        executed_size..if may_be_discarded { end } else { executed_size }
+        let later_positions = executed_size.saturating_sub(1)..u64::MAX;
+        let may_be_discarded = (chain.get_view().lineage.get_number() > 0 && !has_recent_entry)
+            || self.storage.history.find_first_unproven(later_positions).is_some();
+        Ok(executed_size..if may_be_discarded { end } else { executed_size })
+    }
+
+    /// Whether the stored entries up to `end` continue one that a handoff of `chain` signs, and whose
+    /// epoch follows every recovery of `chain`. No recovery has then discarded them.
+    fn has_entry_after_recoveries(&self, chain: &Chain, end: u64) -> Result<bool, StorageError> {
+        let (history, view) = (&self.storage.history, chain.get_view());
+        // A discarded history may share the entries of these epochs.
+        let mut statements = iter_statements(chain).skip_while(|statement| {
+            statement.epoch < view.lineage.get_first_trusted_epoch()
+                || !view
+                    .find_epoch_version(statement.epoch)
+                    .has_feature(Feature::StatementVoteDomain)
+        });
+        let first_size = statements.next().map_or(end, |first| first.log_size);
+        let last_run = history.list_stored().into_iter().rfind(|stored| stored.start < end);
+        let min_size = last_run.map_or(end, |run| run.start).max(first_size);
+        let signed = statements.filter(|later| min_size < later.log_size && later.log_size <= end);
+        signed.last().map_or(Ok(false), |last| history.has_log_root(last.log_size, last.log_root))
     }
 }
 

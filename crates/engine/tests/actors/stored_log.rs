@@ -84,6 +84,24 @@ fn a_handoff_proves_the_entries_of_a_node_that_has_lost_its_state() {
 }
 
 #[test]
+fn a_node_that_has_lost_its_state_withholds_nothing_that_no_recovery_can_have_discarded() {
+    // The generation begins before the handoff at that log size.
+    for (branch_size, expected) in [(None, 0..7), (Some(1), 0..7), (Some(3), 0..3)] {
+        let mut chain = build_chain(&[]);
+        for log_size in [1, 3] {
+            chain = extend_log(chain, 1, log_size);
+            if branch_size == Some(log_size) {
+                chain.commit_generation(1);
+            }
+            chain.finish_epoch();
+        }
+        let chain = extend_log(chain, 1, 7);
+        let disk = build_disk(&chain, 0);
+        assert_eq!(install_state(&disk, extend_log(chain, 1, 16)), [expected], "{branch_size:?}");
+    }
+}
+
+#[test]
 fn a_state_in_a_gap_releases_no_discarded_entry_before_that_gap() {
     let mut chain = build_chain_with_handoff(1, 1);
     let build_discarded = |log_size| extend_log(build_chain_with_handoff(1, 1), 2, log_size);

@@ -13,7 +13,7 @@ use super::segment::{
     GROUP_LEVEL, Group, GroupError, GroupLocations, Segment, get_entries_path, get_id_key,
 };
 use super::segment_map::SegmentMap;
-use super::unproven::UnprovenRange;
+use super::unproven::{UnprovenRange, join_ranges};
 use crate::volume::Volume;
 use crate::{ReadError, StorageError};
 
@@ -452,7 +452,12 @@ impl<'a> Reader<'a> {
         // Timestamps do not decrease, so the entries around a gap bound those in it.
         let pruned = (self.state.floor > 0).then_some(0..self.state.floor);
         let unproven = self.state.iter_unproven();
-        for gap in self.state.list_missing().into_iter().chain(pruned).chain(unproven) {
+        let absent =
+            Vec::from_iter(self.state.list_missing().into_iter().chain(pruned).chain(unproven));
+        // Adjacent ranges have no readable entry between them.
+        let gaps = join_ranges(absent.iter().cloned());
+        for Range { start, .. } in absent.into_iter().filter(|range| !range.is_empty()) {
+            let gap = &gaps[gaps.partition_point(|gap| gap.end <= start)];
             let mut read_timestamp_ms = |position| match self.read_entry(position) {
                 Err(ReadError::Storage(error)) => Err(error),
                 result => Ok(result.ok().map(|entry| entry.timestamp_ms)),
@@ -463,7 +468,7 @@ impl<'a> Reader<'a> {
             let is_too_early =
                 after_ms.is_some_and(|after_ms| after_ms.saturating_add(max_expiry_ms) < expiry_ms);
             if !is_too_late && !is_too_early {
-                return Err(self.explain_absence(gap.start));
+                return Err(self.explain_absence(start));
             }
         }
         Ok(None)

@@ -136,6 +136,40 @@ fn without_the_list_each_run_requires_its_own_proof() {
 }
 
 #[test]
+fn the_unread_part_of_a_file_does_not_join_two_logs() {
+    let (log, disk) = (Log::new(LOG_SIZE as u64), MemoryDisk::new());
+    build_history(&disk, &build_fork(20), &[0..100; 1]).mark_unproven(0..100).unwrap();
+    build_history(&disk, &log, &[200..400; 1]);
+    for (extension, tenths) in [("entries", 9), ("index", 0), ("backup", 0)] {
+        disk.edit_file(&format!("history/{:020}.{extension}", 0), |bytes| {
+            let index = bytes.len() * tenths / 10 + 10;
+            bytes[index] ^= 1;
+        });
+    }
+    disk.edit_file(PATH, |bytes| bytes[10] ^= 1);
+    let history = open_storage(&disk).history;
+    assert_eq!(history.list_stored(), [0..400; 1]);
+    history.withhold_entries();
+    append_runs(&history, &log, &[400..410; 1]);
+    assert_served_ranges(&history, &log, &[200..410; 1]);
+}
+
+#[test]
+fn the_entries_around_an_unproven_range_and_its_gap_bound_the_ids_in_both() {
+    let (log, history) = (Log::new(LOG_SIZE as u64), open_storage(&create_disk()).history);
+    append_runs(&history, &log, &[0..100, 200..LOG_SIZE]);
+    history.mark_unproven(0..100).unwrap();
+    let find_absent_id = |expires_at_ms| {
+        let body = TransactionBody { expires_at_ms, ..build_entry(0).transaction.body };
+        let id = TransactionBody { nonce: Nonce(u64::MAX), ..body }.compute_id(&CHAIN_ID);
+        history.find_transaction(&CHAIN_ID, &id, MAX_EXPIRY_MS)
+    };
+    let last_expiry_ms = log.entries[200].timestamp_ms + MAX_EXPIRY_MS;
+    assert!(matches!(find_absent_id(last_expiry_ms), Err(ReadError::Gap { .. })));
+    assert_eq!(find_absent_id(last_expiry_ms + 1).unwrap(), None);
+}
+
+#[test]
 fn pruning_forgets_a_range_only_with_its_entries() {
     let (log, fork, disk) = (Log::new(LOG_SIZE as u64), build_fork(70), MemoryDisk::new());
     let history = build_history(&disk, &fork, &[0..100; 1]);

@@ -22,7 +22,7 @@ pub use record::UnprovenRange;
 use record::{Record, read_record, write_record};
 
 /// Returns the maximal ranges of the positions in `ranges`, in order.
-fn join_ranges(ranges: impl IntoIterator<Item = Range<u64>>) -> Vec<Range<u64>> {
+pub(super) fn join_ranges(ranges: impl IntoIterator<Item = Range<u64>>) -> Vec<Range<u64>> {
     let mut ranges: Vec<_> = ranges.into_iter().filter(|range| !range.is_empty()).collect();
     ranges.sort_by_key(|range| range.start);
     ranges.dedup_by(|next, previous| {
@@ -68,7 +68,7 @@ impl History {
     /// A damaged file makes every stored entry unproven.
     pub(super) fn load_unproven_positions(&self) -> Result<(), StorageError> {
         let separate_positions = |positions: Range<u64>| {
-            separate_runs(positions.start, self.build_unproven_range(positions).runs)
+            separate_runs(positions.start, self.list_continuous_runs(positions))
         };
         let ranges = match read_record(&self.0.volume)? {
             Record::Ranges(ranges) => ranges,
@@ -86,6 +86,23 @@ impl History {
         let mut range = UnprovenRange { start: 0, runs };
         range.retain_positions(positions);
         range
+    }
+
+    /// Lists the runs of `positions`, divided where the segments do not follow each other. The unread
+    /// part of a file may hide a gap between two logs.
+    fn list_continuous_runs(&self, positions: Range<u64>) -> Vec<Range<u64>> {
+        let gaps = Vec::from_iter(self.0.state.read().segments.iter_gaps());
+        let mut runs = Vec::new();
+        for Range { mut start, end } in self.build_unproven_range(positions).runs {
+            let first_index = gaps.partition_point(|gap| gap.end <= start);
+            let bounds = gaps[first_index..].iter().flat_map(|gap| [gap.start, gap.end]);
+            for bound in bounds.take_while(|bound| *bound < end).chain([end]) {
+                if start < bound {
+                    runs.push(std::mem::replace(&mut start, bound)..bound);
+                }
+            }
+        }
+        runs
     }
 
     /// Lists the maximal ranges of unproven positions, in order.
@@ -188,16 +205,20 @@ impl History {
         Ok(())
     }
 
+    /// Whether the stored entries below the nonzero `size`, served or not, hash to `root`.
+    pub fn has_log_root(&self, size: u64, root: Hash) -> Result<bool, StorageError> {
+        let frontier =
+            self.run_optional_query(|reader| read_stored_frontier(reader, &self.0.volume, size))?;
+        Ok(frontier.is_some_and(|frontier| frontier.compute_root() == root))
+    }
+
     /// Serves the unproven entries that hash to one of `logs`, which are sizes and roots of the
     /// chain's log in increasing order.
     pub fn release_prefixes(&self, logs: &[(u64, Hash)]) -> Result<(), StorageError> {
         let ranges = self.0.state.read().unproven_ranges.clone();
         for range in ranges {
             for &(size, root) in logs.iter().rev().filter(|(size, _)| range.has_prefix(*size)) {
-                let frontier = self.run_optional_query(|reader| {
-                    read_stored_frontier(reader, &self.0.volume, size)
-                })?;
-                if frontier.is_some_and(|frontier| frontier.compute_root() == root) {
+                if self.has_log_root(size, root)? {
                     self.release_prefix(&range, size)?;
                     break;
                 }
@@ -210,7 +231,7 @@ impl History {
     /// continue its predecessor. It writes nothing until [`History::store_unproven`].
     pub(crate) fn distrust_entries(&self) -> Result<(), StorageError> {
         let mut runs = Vec::new();
-        for Range { mut start, end } in self.build_unproven_range(0..self.get_stored_size()).runs {
+        for Range { mut start, end } in self.list_continuous_runs(0..self.get_stored_size()) {
             let mut position = start;
             while position < end {
                 position = self.0.state.read().find_next_start(position).min(end);
@@ -223,7 +244,7 @@ impl History {
         Ok(())
     }
 
-    /// Whether the segment at `start` begins with another frontier than its predecessor ends with.
+    /// Whether the segment at `start` may begin with another frontier than its predecessor ends with.
     fn has_discontinuity(&self, start: u64) -> Result<bool, StorageError> {
         let result = self.run_optional_query(|reader| {
             let state = reader.get_state();
@@ -231,7 +252,7 @@ impl History {
             let previous = read_stored_frontier(reader, &self.0.volume, start)?;
             Ok(previous != read_segment_frontier(reader, segment, start)?)
         })?;
-        Ok(result == Some(true))
+        Ok(result != Some(false))
     }
 
     /// Takes the log that a stopped node has executed for the chain's. A start would append the
