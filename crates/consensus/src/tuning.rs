@@ -38,8 +38,8 @@ pub struct TuningProfile {
     pub max_slowdown: u32,
     /// A commit is late if it takes this much longer than its message delays and syncs.
     pub slowdown_margin: Duration,
-    /// A standby takes over once a proposal is this much later than its leader announced. On shared
-    /// two-core hosts, a running leader was 3/4 of it late in one block of 2,000.
+    /// A standby takes over once a proposal is this much later than its leader announced. A shorter margin
+    /// splits the votes at the onset of a CPU shortage (`journal/bugs/short-takeover-margin.md`).
     pub takeover_margin: Duration,
     /// A node that wakes later than this cannot tell a silent leader from a busy one.
     pub max_wake_delay: Duration,
@@ -120,7 +120,7 @@ impl TuningProfile {
             idle_interval: block_interval.max(min_timeout * 2 / 5).min(MAX_BLOCK_INTERVAL),
             max_slowdown: 4,
             slowdown_margin: stage_margin.max(4 * block_interval),
-            takeover_margin: processing_margin * 4 / 25,
+            takeover_margin: processing_margin * 6 / 25,
             max_wake_delay: processing_margin * 6 / 25,
             // On shared cores, no other leader would be faster.
             max_leader_delay: if has_shared_cores {

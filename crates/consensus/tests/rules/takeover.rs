@@ -9,7 +9,7 @@ use crate::committee::{Committee, OWN_INDEX, build_block, build_round, get_round
 
 const STANDBY: ValidatorIndex = 1;
 const ANNOUNCED_GAP_MS: u16 = 25;
-const MARGIN_MS: u64 = 40;
+const MARGIN_MS: u64 = 60;
 
 /// Delivers the leader's next block, which names `standbys`.
 fn deliver_leader_block(
@@ -89,7 +89,7 @@ fn a_voter_returns_to_the_leader_only_for_a_certificate_beyond_the_takeover() {
 
 #[test]
 fn standbys_continue_the_term_in_the_order_of_their_ranks() {
-    for (standbys, expected_ms) in [([OWN_INDEX, STANDBY], 65), ([STANDBY, OWN_INDEX], 125)] {
+    for (standbys, expected_ms) in [([OWN_INDEX, STANDBY], 85), ([STANDBY, OWN_INDEX], 175)] {
         let mut committee = Committee::new();
         let first = deliver_leader_block(&mut committee, None, &standbys);
         assert_eq!(advance_time(&mut committee, expected_ms - 1), Some(0));
@@ -126,8 +126,7 @@ fn a_standby_of_an_expired_term_claims_it_before_it_hands_over() {
 
 #[test]
 fn a_claim_replaces_a_late_block_for_which_the_voter_has_not_voted() {
-    for (delay_ms, claim_delay_ms, expects_vote) in
-        [(25, 5, false), (65, 5, true), (65, MARGIN_MS, false)]
+    for (delay_ms, claim_delay_ms, expects_vote) in [(25, 5, false), (85, 5, true), (85, 60, false)]
     {
         let mut committee = Committee::new();
         let first = deliver_leader_block(&mut committee, None, &[STANDBY]);

@@ -181,6 +181,12 @@ fn a_follower_cannot_displace_or_forge_the_shards_of_the_leader() -> Outcome {
 /// of votes for that proposal.
 fn count_votes_for_shard(edit_payload: fn(&mut Payload)) -> Result<usize, Violation> {
     let mut simulation = start_distant_network(6, LONG_EPOCH_MS)?;
+    // A validator whose nonce has committed in this term abstains until the next one.
+    let voters = filter_with_state(&mut simulation, |voters: &mut BTreeSet<_>, packet| {
+        voters.extend(find_votes(packet).map(|_| packet.sender));
+        Verdict::Deliver
+    });
+    simulation.run_until(TIMEOUT, |_| voters.borrow().len() == VALIDATOR_COUNT)?;
     let leader = simulation.find_leader().unwrap();
     simulation.make_byzantine(leader, &[], 0);
     let held = filter_with_state(&mut simulation, |held: &mut Option<_>, packet| {
