@@ -90,11 +90,14 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Searching for peers during a stall](decisions/peer-search.md)
 - [The peer transport](decisions/peer-transport.md)
 - [Pipelined consensus: the design, and what went wrong on the way](decisions/pipelined-consensus.md)
+- [The nodes enforce that a plan's intact reports were current](decisions/plan-attestations.md)
 - [How a plan selects and begins a generation](decisions/plans-and-generations.md)
 - [Scripted scenarios detect the planted bugs in CI](decisions/planted-bug-scenarios.md)
 - [Starting the DKG when the freeze is proposed](decisions/predicted-freeze.md)
 - [Presence proofs before a handover skips a candidate](decisions/presence-proofs.md)
 - [The campaign missed six liveness bugs](decisions/prolonged-faults.md)
+- [Protocol version 7, in a program that still speaks version 5](decisions/protocol-version-7.md)
+- [One table of cases for untrusted providers](decisions/provider-rules.md)
 - [Pruning whole epochs](decisions/pruning-whole-epochs.md)
 - [`Ready` commits with the transcript](decisions/ready-before-endorsement.md)
 - [A saved receipt is linked by a consistency proof](decisions/receipt-links.md)
@@ -119,9 +122,11 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [A freeze suspends the validators that stay unreachable](decisions/suspensions.md)
 - [The switch: drain or overlap](decisions/switch.md)
 - [The tail of a handoff on hosts that lose CPU time](decisions/tail-of-a-handoff.md)
+- [The bytes after a corrupt entry stay in their file](decisions/tails-of-entries-files.md)
 - [Changes to fault tests](decisions/test-changes.md)
 - [The trusted hash names a state](decisions/trusted-state-hash.md)
 - [The unmerged speed work](decisions/unmerged-speed-work.md)
+- [The history records a proof obligation for each part of the log](decisions/unproven-ranges.md)
 - [`handoff upgrade check`, and data directory version 6](decisions/upgrade-check.md)
 - [Carrying 0.3.0 chains over](decisions/upgrade.md)
 - [Handing off a protocol version](decisions/version-activation.md)
@@ -129,6 +134,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Validators audit each other's votes](decisions/vote-audits.md)
 - [Votes name their history, and a recovery with a loss begins a generation](decisions/vote-domain-and-generations.md)
 - [A vote's sync overwrites zeros](decisions/vote-sync.md)
+- [When a store counts as a copy](decisions/what-counts-as-a-copy.md)
 - [Binary batches, admitted as a whole](decisions/whole-batches.md)
 - [A validator resumes only with a witness or a confirmation](decisions/witnesses.md)
 
@@ -190,6 +196,7 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [A trial of snapshots, catch-up and stores](measurements/state-trial.md)
 - [Object stores, `handoff pay` and verified pages under faults](measurements/stores-payments-and-pages-under-faults.md)
 - [The test command on two cores](measurements/tests-on-two-cores.md)
+- [Verdicts on eight documented limits of 0.6.0, and on some leads](measurements/verdicts-on-documented-limits.md)
 - [The pipelined protocol on 150 machines](measurements/wan-pipelined.md)
 - [Running on a wide-area network](measurements/wan.md)
 - [Where the main job's time goes](measurements/where-the-time-goes.md)
@@ -199,22 +206,28 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 
 Each entry has the symptom, the cause, and the fix or the reason why the bug is open.
 
+- [A store on an aborted file system counted as a copy](bugs/aborted-file-system-counted-as-copy.md)
 - [After a recovery with a loss, an absent validator's signer never voted again](bugs/absent-signer-after-recovery.md)
 - [An account page could repeat an entry](bugs/account-page-repeated-entry.md)
+- [An account query read eight pages from a store at once](bugs/account-query-reads-eight-pages.md)
 - [One account grew every node's memory at no cost](bugs/accounts-grow-memory.md)
 - [A new address replaced the current one at the freeze](bugs/address-change-at-freeze.md)
 - [A faulty aggregator got an honest leader timed out in a handoff](bugs/aggregator-withholds-in-the-tail.md)
 - [`transfer` paid the all-zero account silently](bugs/all-zero-recipient.md)
 - [A leader that altered a recovery nonce silenced its validator](bugs/altered-recovery-nonce.md)
+- [An application could build a node whose integers wrap around](bugs/application-without-overflow-checks.md)
+- [`recover apply` removed a conflict's record and kept its entries](bugs/apply-clears-conflict.md)
 - [An `apply` that was killed while it suspended the keys could not be repeated](bugs/apply-killed-while-suspending-keys.md)
 - [`recover apply` refused a copied data directory](bugs/apply-on-copied-directory.md)
 - [An abandoned plan lost a lower node's certified transfers](bugs/apply-overwrote-lock.md)
 - [An archive with a discarded history confirmed the new entries](bugs/archive-confirmed-discarded-history.md)
+- [An archive confirmed entries that it withheld](bugs/archive-confirms-withheld-entries.md)
 - [An archive's key rotation suspended pruning](bugs/archive-rotation-suspended-pruning.md)
 - [`audit` failed while the chain was stopped](bugs/audit-fails-on-stopped-chain.md)
 - [`audit` required `/health/ready`](bugs/audit-refuses-serving-node.md)
 - [`audit` did not ask the next node](bugs/audit-without-failover.md)
 - [Audits saturated a slow archive and suspended pruning](bugs/audits-suspended-pruning.md)
+- [`verify-balance` took its minimum position from a node of another chain](bugs/balance-checkpoint-from-another-chain.md)
 - [A node that restarted without a quorum proved no balance](bugs/balance-proof-lost-at-restart.md)
 - [`verify-balance` failed with a checkpoint interval above 3 s](bugs/balance-proof-with-long-checkpoint-interval.md)
 - [A transfer for the base name has an unknown outcome](bugs/base-name-transfer-is-unknown.md)
@@ -235,9 +248,12 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [The checker refused a documented rejection](bugs/checker-unproven-stake-rejection.md)
 - [A node that restarted without a quorum served no receipts](bugs/checkpoint-lost-at-restart.md)
 - [A claim erased the checkpoint that proved a lost log](bugs/claim-replaces-conflicting-checkpoint.md)
+- [One overloaded node made both SDKs delay valid transfers beside idle nodes](bugs/closed-window-blocked-other-nodes.md)
 - [A concurrent update made a correct `--trusted-hash` fail](bugs/concurrent-update-fails-trusted-hash.md)
 - [`config check` refused the root of a volume](bugs/config-check-refused-mount-point.md)
 - [A connected validator that signed nothing never counted as inactive](bugs/connected-validator-never-inactive.md)
+- [Validators with 3% of the stake stopped all transfers with pings](bugs/consensus-pings-without-budget.md)
+- [A signer on its node's machine counted as a witness](bugs/container-signer-counted-as-witness.md)
 - [A node on a copy of a validator's directory is not ready while that validator is down](bugs/copied-directory-not-ready.md)
 - [Copies of validators that started during a partition forked the chain](bugs/copies-started-during-partition.md)
 - [A corrected clock jump stops the handoffs](bugs/corrected-clock-jump.md)
@@ -245,41 +261,58 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A damaged blob was not fetched again](bugs/damaged-blob-not-fetched.md)
 - [One damaged group kept the rest of its segment from being copied](bugs/damaged-group-hid-segment.md)
 - [A damaged snapshot expired a current node's trust](bugs/damaged-snapshot-expired-trust.md)
+- [A damaged snapshot hid an archive's whole log](bugs/damaged-snapshot-hides-log.md)
 - [A peer that connected during the selection of dealers stopped the node](bugs/dealer-selection-panicked.md)
 - [The two point decoders disagreed on x = 0](bugs/decoders-disagreed-on-x-zero.md)
 - [Validators acknowledged transfers after their data directories were deleted](bugs/deleted-data-directory.md)
+- [A deleted `snapshots/` directory was never replaced](bugs/deleted-snapshot-directory.md)
 - [The tools miscounted a member whose departure is postponed](bugs/departing-member-miscounted.md)
 - [`deploy` accepted an expired anchor on an idle EVM network](bugs/deploy-accepts-expired-anchor.md)
 - [`deploy --state` ignored a recorded conflict](bugs/deploy-ignores-evidence.md)
 - [`deploy` lost the contract's address after one RPC failure](bugs/deploy-loses-contract-address.md)
 - [The deployment files had unsafe defaults](bugs/deployment-files.md)
 - [The first status of an epoch listed the previous set's missing validators](bugs/diagnosis-of-previous-epoch.md)
+- [A listed path that dropped large packets replaced a working link again and again](bugs/direct-path-replaces-working-link.md)
 - [One node with a discarded history stopped every intact validator](bugs/discarded-blocks-stopped-intact-validators.md)
+- [A node served discarded entries under the recovered chain's snapshot](bugs/discarded-entries-under-snapshot.md)
 - [A restored node spread a discarded later epoch](bugs/discarded-epoch-served.md)
+- [A history kept the frontier of a discarded snapshot](bugs/discarded-frontier-kept.md)
 - [A displaced node never retired](bugs/displaced-node-never-retires.md)
 - [A displacement voided an accepted stake change](bugs/displacement-voided-change.md)
 - [The DKG waited for state roots](bugs/dkg-waits-for-state-roots.md)
+- [TypeScript requested another route for the state keys `.` and `..`](bugs/dot-keys-reached-another-route.md)
 - [A dropped stake unbonded one epoch late](bugs/dropped-stake-unbonded-late.md)
 - [`--dry-run` showed no fee for a transaction that paid it](bugs/dry-run-showed-wrong-fee.md)
 - [Partial messages on duplicate connections counted against no limit](bugs/duplicate-connection-buffers.md)
+- [Two buckets of one server on EC2 counted as two copies](bugs/ec2-host-counted-as-two-copies.md)
+- [A node with `archives = []` aborted once a validator had pruned more than it](bugs/empty-archives-overflow.md)
+- [An empty bucket had no unpublished entries](bugs/empty-bucket-reported-complete.md)
+- [One provider's empty pages stalled a stream](bugs/empty-page-stalls-stream.md)
+- [A node's own close of a silent connection counted as a sign of life](bugs/end-of-stream-counts-as-arrival.md)
 - [A node with a slow disk answered `stale` for an ended epoch](bugs/ended-epoch-stale-on-slow-disk.md)
 - [Entries before a lost file could not be copied](bugs/entries-before-gap-not-copied.md)
 - [Intact entries between a handoff and a gap could not be copied](bugs/entries-between-handoff-and-gap.md)
+- [`handoff entries` omitted the newest entries on a node with a store](bugs/entries-omits-newest.md)
 - [A node without the first block gave epoch 0 a start time of 0](bugs/epoch-start-before-first-block.md)
 - [A late handoff never completed after a crash loop](bugs/evicted-candidate.md)
+- [The manual's payment check trusted a node's commit id](bugs/example-trusts-commit-id.md)
 - [A command waited for a name server after it had its answer](bugs/exit-waits-for-resolver.md)
+- [`submit` never resolved many expired files behind a proxy](bugs/expired-files-never-resolved.md)
 - [A node with expired trust accepted checkpoints](bugs/expired-node-accepted-checkpoints.md)
 - [An export is called lossless after a run without the exporting node](bugs/export-after-run-without-exporter.md)
+- [A chain from an export suspended validators although the old chain did not](bugs/export-enables-suspensions.md)
 - [An export from outdated reports called itself lossless](bugs/export-from-outdated-reports.md)
 - [An export and a plan ignored `history/conflict`](bugs/export-ignored-conflict.md)
 - [An export omitted parameters that passed after the freeze](bugs/export-omitted-passed-parameters.md)
 - [An export called current reports of release 0.3.0 outdated](bugs/export-rejected-legacy-reports.md)
 - [A test expected every killed node to export](bugs/export-test-expected-no-refusal.md)
 - [A failed export left its summary, and could not be repeated](bugs/failed-export-left-its-summary.md)
+- [An archive omitted its failed directory store from its report](bugs/failed-store-omitted-from-archive-report.md)
 - [Two providers without a key stopped a light client](bugs/false-conflict-evidence.md)
 - [A false activity report makes a partitioned node serve an ended set](bugs/false-report-serves-ended-set.md)
 - [A node with a fast clock blocked its own stream and deposed leaders](bugs/fast-clock-blocks-stream.md)
 - [`--field` altered a Thai or Hindi reference](bugs/field-escapes-combining-marks.md)
+- [One provider could hide the first of two recoveries](bugs/first-of-two-recoveries-hidden.md)
 - [Retries of a few batches hide a committed batch](bugs/fixed-batches-exhaust-allowance.md)
 - [The proof of a later history covered only one epoch](bugs/floor-proof-covers-one-epoch.md)
 - [Forged handoffs made the contract impossible to halt](bugs/forged-handoffs-prevent-halt.md)
@@ -317,6 +350,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [An intact report lacked the votes of another node of its signer](bugs/intact-report-of-a-replaced-node.md)
 - [An intermittent read error of an index stopped the node](bugs/intermittent-index-error.md)
 - [A `recover apply` that stopped in its journal write could not be repeated](bugs/interrupted-apply-refused.md)
+- [One invalid signature disabled `verify`](bugs/invalid-signature-disables-verify.md)
 - [An invented notice made origins complain about the next leader](bugs/invented-notice-blames-successor.md)
 - [An admitted account made its admission irrevocable](bugs/irrevocable-admission.md)
 - [A new leader dropped items whose block it later orphaned](bugs/items-of-late-orphans.md)
@@ -331,6 +365,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [`keys add` raced with its running node](bugs/keys-add-races-with-node.md)
 - [Every node refused the longest lifetime while chain time lagged](bugs/lagging-chain-time-refused-transfers.md)
 - [An honest provider caused exit code 7 or 8](bugs/lagging-provider-exit-code.md)
+- [Damage among large entries was never backfilled](bugs/large-groups-never-repaired.md)
 - [The largest client timeout panicked](bugs/largest-timeout-panics.md)
 - [The certificate of an epoch's last block was not passed on](bugs/last-certificate-not-passed-on.md)
 - [The only copy of the log was reported as removable](bugs/last-copy-reported-removable.md)
@@ -355,12 +390,15 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A lost handoff outside the saved history yields no evidence](bugs/lost-handoff-without-evidence.md)
 - [A lost history index was never written again](bugs/lost-index-not-rewritten.md)
 - [A scan without an index truncated at a damaged group](bugs/lost-index-with-damaged-group.md)
+- [A lost write of the replay window's file executed transfers twice](bugs/lost-spill-write-repeated-transfers.md)
+- [A damaged snapshot hid the entries before a gap, although no recovery could have discarded them](bugs/lost-state-hides-newest-entries.md)
 - [After the upgrade from 0.4.0, a replaced owner key kept its vote](bugs/migration-kept-old-owner.md)
 - [A minority moved the timeouts](bugs/minority-moves-timeouts.md)
 - [A ready node reported no missing entries although it lacked the log](bugs/missing-entries-not-counted.md)
 - [A node without its keys was retired after a change of the owner](bugs/missing-key-after-owner-change.md)
 - [Nodes pruned on the word of an address's former holder](bugs/moved-archive-address.md)
 - [Pruning misses a move of an archive's DNS name](bugs/moved-archive-name.md)
+- [With `archives = []`, a new disk skipped entries that no store had](bugs/new-disk-skipped-unpublished-entries.md)
 - [nginx refused an oversized body without an error code](bugs/nginx-error-without-code.md)
 - [A node drops a key that became pending after the last checkpoint](bugs/node-drops-new-pending-key.md)
 - [A node of another chain made a paid transfer refused or expired](bugs/node-of-another-chain.md)
@@ -375,27 +413,42 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [An outdated history file replaced the history of a state](bugs/old-history-file-replaces-state-history.md)
 - [A node of 0.3.0 that had never voted was refused after the upgrade](bugs/old-observer-refused.md)
 - [The old `Ready` of a connected member completed a late handoff](bugs/old-ready-of-connected-member.md)
+- [One provider's invalid proof raised the alert for all](bugs/one-invalid-proof-raises-alert.md)
 - [A placement contained round-trip reports from an earlier term](bugs/outdated-round-trip-reports.md)
 - [A pause during a sync kept the chain stopped](bugs/outdated-sync-delay.md)
 - [An overload collapsed the throughput](bugs/overload-collapse.md)
+- [Valid joins gave the pending set 1,025 members, and its freeze aborted every node](bugs/oversized-pending-set.md)
 - [A leave and a join removed the lock on an owner change](bugs/owner-lock-reset.md)
 - [A leader that pads its blocks delays transfers](bugs/padding-delays-transfers.md)
+- [A burst of page requests took gigabytes](bugs/pages-held-between-jobs.md)
 - [A partial participation record was served as complete](bugs/partial-participation-record.md)
 - [A path that drops large packets is not avoided](bugs/path-drops-large-packets.md)
 - [A paused node held a Rust submission for 30 s](bugs/paused-node-stalls-submission.md)
 - [The status had an outdated count of pending transactions](bugs/paused-node-test-on-a-starved-host.md)
+- [`pay` paid rows twice after a recovery took chain time back](bugs/pay-after-chain-time-goes-back.md)
+- [`pay` paid 1 for the row `ACCOUNT,1,000,`](bugs/pay-surplus-field.md)
 - [`pending` for a transaction that was not admitted](bugs/pending-without-admission.md)
 - [An unstaked peer stopped the chain with pings](bugs/pings-stop-chain.md)
 - [`verify --state` refused a pipe](bugs/piped-state.md)
 - [A lossless plan rested on a report from before the chain's last run](bugs/plan-counted-premature-report.md)
+- [A plan counted entries as kept that their only node withheld](bugs/plan-counts-withheld-entries.md)
 - [A plan and an export accepted reports of two forks](bugs/plan-merged-forks.md)
 - [`recover plan` refused validators whose head came from a snapshot](bugs/plan-refused-installed-snapshot.md)
+- [A lossless plan overwrote transfers, because no node waited for the intact ones](bugs/plan-resumed-without-intact-stake.md)
 - [The planted-bug check failed although it had found every bug](bugs/planted-bug-exit-status.md)
 - [A test's node found its reserved port in use](bugs/port-probe-inherited-by-child.md)
 - [A position was acknowledged twice after every journal was cut](bugs/position-assigned-twice.md)
+- [A proof for a size past the end of the log got a retryable error](bugs/proof-past-the-end-was-retryable.md)
+- [One provider could announce a recovery](bugs/provider-announces-recovery.md)
 - [The logs of two providers were not compared](bugs/provider-logs-not-compared.md)
+- [One provider could omit a deposit from a verified page](bugs/provider-omits-deposit.md)
+- [One provider could select an old balance](bugs/provider-selects-old-balance.md)
+- [A seed or a small validator took over the links between validators](bugs/proxy-replaces-direct-connection.md)
 - [`keys prune` deleted a live key](bugs/prune-deletes-live-key.md)
 - [`pruned` for a transaction that had just committed](bugs/pruned-before-barrier.md)
+- [A node with stores responded `pruned` while it backfilled](bugs/pruned-while-backfilling.md)
+- [An upgraded node or a file server's client pruned into a directory without its disk](bugs/pruning-into-directory-with-new-identity.md)
+- [A node pruned into the mount point of an unmounted store](bugs/pruning-into-unmounted-store.md)
 - [A new pruning node fetched the whole log while an archive was down](bugs/pruning-joiner-fetched-whole-log.md)
 - [Pruning left a single, unverified copy](bugs/pruning-on-one-copy.md)
 - [A new pruning node skipped entries that no archive had](bugs/pruning-skipped-unarchived-entries.md)
@@ -405,16 +458,19 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A joiner signed `Ready` before its record covered its key](bugs/ready-before-durable-record.md)
 - [A validator on a hung file system stayed ready](bugs/ready-on-hung-file-system.md)
 - [A validator that listed itself as `not_voting` was ready](bugs/ready-without-votes.md)
+- [`handoff receipt` downloaded handoffs without end](bugs/receipt-downloads-endless-handoffs.md)
 - [The deposit procedure rejected a valid deposit](bugs/receipt-from-stale-node.md)
 - [`receipt` saved the receipt of another position](bugs/receipt-of-another-position.md)
 - [`receipt` failed with a checkpoint interval above 3 s](bugs/receipt-with-long-checkpoint-interval.md)
 - [A plan did not name the receipts before a gap](bugs/receipts-before-a-gap.md)
+- [A recovered node neither read its gap from the stores nor pruned](bugs/recovered-node-ignores-stores.md)
 - [`recover report` created a data directory that root owned](bugs/recovery-directory-owned-by-root.md)
 - [Recovery refused the only surviving disk of a 0.3.0 chain](bugs/recovery-from-legacy-commit-proof.md)
 - [A recovery ignored the incoming set after its key had committed](bugs/recovery-ignored-incoming-set.md)
 - [A recovery kept the conflicting entries](bugs/recovery-kept-conflicting-entries.md)
 - [A recovery with a loss kept the entries that it discarded](bugs/recovery-kept-discarded-entries.md)
 - [A lossless recovery from an older release's disk did not resume](bugs/recovery-of-older-release.md)
+- [A recovery looked like a fork until its first trusted epoch](bugs/recovery-reported-as-fork.md)
 - [Recoveries with a loss, combined with one fault, on real processes](bugs/recovery-scenarios-on-processes.md)
 - [Nodes started from a lossless plan whose report was outdated](bugs/recovery-started-before-every-apply.md)
 - [A restored node's `not_found` hid a conflict](bugs/refusal-hides-restored-chain.md)
@@ -428,6 +484,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [The relayer relayed nothing if its batch exceeded the balance or a fee cap](bugs/relayer-batch-above-balance-or-fee-cap.md)
 - [The relayer relayed nothing if its batch exceeded the gas limit](bugs/relayer-batch-above-gas-limit.md)
 - [One slow node stopped the relayer](bugs/relayer-delayed-by-slow-node.md)
+- [The relayer ignored the real chain behind a forger's handoff](bugs/relayer-drops-retired-checkpoint.md)
 - [The relayer exited if its provider was behind the deployment](bugs/relayer-exits-on-lagging-provider.md)
 - [A gap in the relayer's events hid a fork](bugs/relayer-gap-hides-fork.md)
 - [The relayer reported no fork after an EVM reorganization](bugs/relayer-keeps-reorganized-event.md)
@@ -458,6 +515,8 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A completed `recover apply` could not be repeated](bugs/repeated-apply-refused.md)
 - [A repeated `--trusted-hash` failed after a handoff](bugs/repeated-trusted-hash.md)
 - [A replaced owner that had joined again kept its vote after the upgrade](bugs/replaced-owner-joined-again.md)
+- [A replaced signer record made a plan lossless](bugs/replaced-signer-record-hid-votes.md)
+- [A replaced state hid that the deposit cursor was replaced](bugs/replaced-state-hides-replaced-cursor.md)
 - [The replacement of a frozen set omitted validators that had registered again](bugs/replacement-omitted-registered-validators.md)
 - [An intact report did not count a generated key](bugs/report-ignored-generated-key.md)
 - [Request bodies in HTTP/2 receive windows were not charged](bugs/request-bodies-in-receive-windows.md)
@@ -469,6 +528,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A restored chain gave exit code 4](bugs/restored-chain-seemed-unavailable.md)
 - [A resubmission inherited an earlier refusal](bugs/resubmission-inherits-refusal.md)
 - [A restored validator resumed an epoch that it knew to have ended](bugs/resume-below-verified-checkpoint.md)
+- [Validators resumed below the entries of their own history](bugs/resumed-below-own-history.md)
 - [A lost history that resumes stops the clients of the new trusted hash](bugs/resumed-history-stops-trusted-hash.md)
 - [Barriers and lanes stayed in the proposal queue](bugs/retained-barriers-and-lanes.md)
 - [A node retires after its owner and its keys have both changed](bugs/retired-after-owner-and-key-change.md)
@@ -481,11 +541,17 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [`submit` skipped the reachability check of a new owner](bugs/rotation-after-acceptance-unchecked.md)
 - [A key rotation and one lost disk stopped the chain](bugs/rotation-and-lost-disk.md)
 - [A rotation on a remote signer and one lost validator stopped the chain](bugs/rotation-on-remote-signer.md)
+- [A repeated key rotation reported success and changed nothing](bugs/rotation-to-the-same-keys.md)
 - [An RPC failure discarded the relayer's resumed fork search](bugs/rpc-failure-resets-fork-search.md)
+- [One corrupt entry without an index deleted the rest of its segment](bugs/scan-deleted-intact-entries.md)
 - [Stake changes ignored the parameters of their effective epoch](bugs/scheduled-limits-ignored.md)
+- [The scrubber read large entries at over 100 MiB a second](bugs/scrubber-counted-entries.md)
 - [The scrubber restarted at position 0](bugs/scrubber-restarts-at-zero.md)
 - [The SDKs did not ask a live node after silent ones](bugs/sdk-retries-silent-nodes.md)
+- [Another chain erased a seal, and the witness of an unused key outlived its votes](bugs/seal-and-unused-witness-were-outdated.md)
+- [A second plan deleted entries of the generation that it continued](bugs/second-plan-deletes-kept-entries.md)
 - [`recover apply` reported success for a plan that it did not apply](bugs/second-plan-not-applied.md)
+- [A second recovery hid everything since the first one's gap](bugs/second-recovery-hides-log.md)
 - [A sender's second rotation overtook its first](bugs/second-rotation-overtook-first.md)
 - [A second leader with a slow clock stopped chain time for its whole term](bugs/second-slow-leader-held-chain-time.md)
 - [A second validator on one node looked healthy](bugs/second-validator-on-one-node.md)
@@ -497,6 +563,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [systemd could stop restarting a signer](bugs/service-start-limit.md)
 - [Short pages delayed an audit, `receipt` and the TypeScript light client](bugs/short-pages-delay-audit-and-typescript.md)
 - [A provider could delay the Rust light client with short pages](bugs/short-pages-delay-light-client.md)
+- [A shorter takeover margin cost honest leaders their terms](bugs/short-takeover-margin.md)
 - [Signatures were valid on every chain with the same name](bugs/signatures-valid-on-same-name.md)
 - [A signer dropped a key that the pending set named](bugs/signer-dropped-pending-key.md)
 - [A signer drops an older key that the pending set names](bugs/signer-drops-older-pending-key.md)
@@ -524,21 +591,27 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [Snapshots filled the queue of a stalled journal](bugs/snapshots-fill-stalled-journal.md)
 - [A stake change overtook one that waited for a barrier](bugs/stake-change-overtook-waiting-one.md)
 - [Votes and joins expired behind stake changes that the ledger rejects](bugs/stake-changes-behind-rejections.md)
+- [A leader that executed late reordered a new sender's stake changes](bugs/stake-changes-reordered-at-a-late-leader.md)
 - [An interrupted upgrade left stale journal bounds](bugs/stale-journal-bounds.md)
 - [A partitioned node served an ended set](bugs/stale-local-epoch.md)
 - [A stalled snapshot download needed another claim of its source](bugs/stalled-download-not-resumed.md)
 - [A node that waited for its signer had no API, no signal handler and no record of `--restored`](bugs/start-without-signer.md)
 - [`status` and `wait` ignored `--genesis-hash`](bugs/status-ignores-genesis-hash.md)
 - [Two tests of the status page needed 10% of the host's disk](bugs/status-page-test-needs-free-disk.md)
+- [Two browser tests depended on how full the host's disk was](bugs/status-page-tests-depend-on-host.md)
 - [A stopped chain's journal grew without limit](bugs/stopped-chain-journal-grows.md)
 - [The `Ready` of a stopped joiner completed a late handoff](bugs/stopped-joiner-ready.md)
 - [A stopped node hid a permanent refusal](bugs/stopped-node-hides-permanent-error.md)
+- [One response of an object store aborted every node that used it](bugs/store-response-aborts-node.md)
+- [The stores' scrubber never returned to old subtrees](bugs/store-scrubber-never-wrapped.md)
+- [Stores on one disk, in memory, or in one bucket counted as two copies](bugs/stores-on-one-disk-counted-twice.md)
 - [The limit of active submissions never shrank](bugs/submission-limit-never-shrinks.md)
 - [Submissions skipped the chain check](bugs/submission-skips-chain-check.md)
 - [`submit` let valid files expire beside a silent node](bugs/submit-expires-files-behind-silent-node.md)
 - [`submit` printed fewer results than files, and named none](bugs/submit-results-without-names.md)
 - [A successor that could not propose did not resign](bugs/successor-proposed-without-voting.md)
 - [Key pruning and the key warning overlooked suspended validators](bugs/suspended-keys-were-overlooked.md)
+- [The unread part of a file joined a withheld fork with the chain's entries](bugs/tail-joins-two-logs.md)
 - [A killed key command left a plain copy of the seeds](bugs/temporary-key-file-survived.md)
 - [An adversary that never led got an honest leader timed out](bugs/timeout-under-an-honest-leader.md)
 - [`transfer` paid and exited with 1](bugs/transfer-exit-code.md)
@@ -553,10 +626,12 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [The TypeScript client compared `genesisHash` only once](bugs/typescript-genesis-hash-checked-once.md)
 - [TypeScript asked one node for the history](bugs/typescript-history-from-one-node.md)
 - [TypeScript waited 300 s for an incomplete body](bugs/typescript-incomplete-body.md)
+- [The TypeScript client missed a fork that had handed off](bugs/typescript-misses-fork-in-later-epoch.md)
 - [One `not_found` blocked the TypeScript light client](bugs/typescript-not-found-blocks-updates.md)
 - [One wrong URL stopped a TypeScript client with `genesisHash` for good](bugs/typescript-permanent-chain-mismatch.md)
 - [The TypeScript client reported `pruned` while an archive was down](bugs/typescript-pruned-while-archive-is-down.md)
 - [One refused heartbeat stream disabled a TypeScript request's failover](bugs/typescript-refused-heartbeats.md)
+- [One rejected transaction stopped the TypeScript deposit loop](bugs/typescript-refuses-large-epoch.md)
 - [TypeScript repeated a long catch-up on every node](bugs/typescript-repeats-catch-up.md)
 - [Verified TypeScript results contained unauthenticated JSON](bugs/typescript-returns-forged-json-as-verified.md)
 - [The TypeScript client rounded an integer in a log page](bugs/typescript-rounds-integer.md)
@@ -570,15 +645,20 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [One fee put thousands of transfers into blocks](bugs/unfunded-transfers-in-blocks.md)
 - [`unknown_account` for a funded sender](bugs/unknown-account-without-barrier.md)
 - [Validators that stopped the chain were not listed](bugs/unlisted-on-stopped-chain.md)
+- [A provider without a consistency proof counted as compared](bugs/unproven-provider-counted-as-compared.md)
+- [`unpublished_entry_count` omitted what the node could not publish](bugs/unpublishable-entries-counted-as-published.md)
+- [`recover apply` accepted entries that no report had read](bugs/unread-entries-were-no-possible-loss.md)
 - [Unread OPTIONS responses were outside the memory budget](bugs/unread-preflight-responses.md)
 - [An unreadable first page caused a crash loop](bugs/unreadable-first-page.md)
 - [An unreadable group was pruned](bugs/unreadable-group-is-pruned.md)
+- [An object that a server could not read was never repaired](bugs/unreadable-object-taken-for-outage.md)
 - [One unreadable sector discarded the open segment](bugs/unreadable-open-segment.md)
 - [The key-value example acknowledged a put that it reported as absent](bugs/unreadable-put.md)
 - [One unreadable sector caused a crash loop](bugs/unreadable-sector.md)
 - [A light client returned an unsigned handoff as verified](bugs/unsigned-handoff-returned.md)
 - [An unstaked peer's height hid a stopped chain](bugs/unstaked-height-hid-stop.md)
 - [Failures and leads without a reproduction](bugs/untraced-failures.md)
+- [Running nodes never noticed a damaged base, and a planned restart lost the state](bugs/unverified-snapshots-lost-the-state.md)
 - [`?wait=false` from an unknown sender waited for the commit timeout](bugs/unwaited-admission-took-ten-seconds.md)
 - [Without a quorum, a `?wait=false` batch waits for two read barriers](bugs/unwaited-batch-takes-two-barriers.md)
 - [An older release's full disk could not be pruned](bugs/upgrade-on-full-disk.md)
@@ -588,14 +668,19 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A restarted validator filled its own link with block fetches](bugs/validator-fetches-fill-link.md)
 - [One validator's false height hid a stopped chain](bugs/validator-height-hides-stop.md)
 - [Validators' subscriptions kept observers out](bugs/validators-displace-subscribers.md)
+- [`verify` exited with 0 for a rejected application transaction](bugs/verify-accepted-rejected-write.md)
 - [`verify-balance` stopped waiting for a checkpoint if one node was down](bugs/verify-balance-fails-with-one-stopped-node.md)
 - [`verify` forgot a conflict](bugs/verify-forgets-conflict.md)
 - [`verify --state` ignored a recorded conflict](bugs/verify-ignores-evidence.md)
+- [`verify` accepted two entries at one position although the file proved a recovery](bugs/verify-ignores-proved-recovery.md)
 - [`verify` rejected an ancestor's trusted hash](bugs/verify-rejects-ancestor-hash.md)
+- [The udev rule for a restored VM never fired](bugs/vm-generation-rule-never-fired.md)
+- [Going back to 0.6.0 after installing the VM service stopped the chain](bugs/vm-service-prevents-going-back.md)
 - [`wait` succeeded while its node was down](bugs/wait-answered-by-another-node.md)
 - [A displacer withdrew, and the set lost both members](bugs/withdrawal-after-displacement.md)
 - [A withheld consistency proof hid a fork](bugs/withheld-consistency-proof.md)
 - [A leader that withheld proposals delayed transfers](bugs/withheld-proposals-delay-transfers.md)
+- [Withheld entries before a gap failed every look-up of an absent id](bugs/withheld-range-fails-lookups.md)
 - [A busy node refused long polls that a commit has woken](bugs/woken-long-polls-refused.md)
 - [A failed write was reported as invalid input](bugs/write-failure-exit-code.md)
 - [One start with an outdated key file made an intact disk count as lost](bugs/wrong-key-file-erased-coverage.md)

@@ -47,7 +47,7 @@ async fn a_receipt_with_a_log_size_has_the_proof_of_that_earlier_log() -> Result
     assert!(receipt.decode()?.checkpoint.checkpoint.log_size > log_size);
     assert_eq!(receipt.prefix, Some(PrefixProof { log_size, proof: earlier.proof }));
     for (log_size, expected) in
-        [(position.0, ErrorCode::InvalidRequest), (u64::MAX, ErrorCode::HistoryUnavailable)]
+        [(position.0, ErrorCode::InvalidRequest), (u64::MAX, ErrorCode::NotFound)]
     {
         assert_eq!(
             get_error_code(node.get_prefix_receipt(position, log_size).await),

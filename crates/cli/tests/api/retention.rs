@@ -136,7 +136,11 @@ async fn a_node_keeps_committing_while_it_cannot_write_snapshots() -> Result<()>
     let cluster = Cluster::start_with_config(LONG_EPOCH_MS, set_interval).await?;
     let local = &cluster.nodes[0];
     let directory = local.data_directory.join("snapshots");
-    std::fs::rename(&directory, local.directory.join("old_snapshots"))?;
+    // The node recreates a missing directory, but not in the place of a file.
+    wait_until(async || {
+        std::fs::remove_dir_all(&directory).is_ok() && std::fs::write(&directory, "").is_ok()
+    })
+    .await?;
     wait_until(async || {
         let log = std::fs::read_to_string(local.get_log_path());
         log.is_ok_and(|log| log.contains("cannot access snapshots"))
@@ -145,7 +149,7 @@ async fn a_node_keeps_committing_while_it_cannot_write_snapshots() -> Result<()>
     stop_node(&cluster.nodes[3]).await?;
     cluster.local.check_processes()?;
     cluster.commit_transfers(0..10).await?;
-    std::fs::create_dir(&directory)?;
+    std::fs::remove_file(&directory)?;
     wait_until(async || directory.read_dir().is_ok_and(|entries| entries.count() > 0)).await
 }
 
