@@ -144,9 +144,14 @@ test(
         );
         return evm.rpc.call({ to: address, data: encodeCall(claim) });
       };
+      // On a busy host, the contract is never in the chain's newest epoch, which lasts one second.
+      const claims = new Map<number, [Receipt, Signer]>();
       await waitUntil(`a receipt verifies in the ${name} contract`, async () => {
         const { receipt, state } = await light.fetchReceipt(0);
-        return verifyClaim(receipt, state.current).then(
+        claims.set(receipt.checkpoint.epoch, [receipt, state.current]);
+        const claim = claims.get((await evm.readProgress(address)).latestEpoch);
+        if (!claim) return false;
+        return verifyClaim(...claim).then(
           () => true,
           () => false,
         );

@@ -7,4 +7,7 @@ file system, which is the same disk.
 
 **Fix.** The gateway removes every warning about a limited resource of the host, and no other. The product is right to warn, so it is unchanged.
 
+Two more tests depended on the host. The dashboard's test probed a port that another process could take, and now has a loopback address of its own. At a load average of 200, a test of the relayer waited in vain
+for the contract to be in the chain's newest epoch of one second. It now verifies the receipt of the contract's epoch.
+
 **Test.** The two tests, with `TMPDIR` on a file system that is 91% full.
