@@ -7,4 +7,4 @@ ran before `remove_connection`, the peer no longer counted as silent, so the nex
 
 **Fix.** Only a nonempty read is an arrival. The test is unchanged.
 
-**Test.** `the_end_of_the_stream_does_not_count_as_an_arrival` forces the losing order.
+**Test.** `the_end_of_the_stream_does_not_count_as_an_arrival` passes the reader that empty read. Its first version shut down a real socket, and got a reset instead in 1 of 30 runs.

@@ -214,12 +214,8 @@ mod tests {
         let address = server.get_local_address().to_string();
         let (session, _) = dial_addresses(&client.mesh, &address, None).await.unwrap().unwrap();
         let connection = Connection::new(session);
-        connection.close("the peer is silent");
-        io::copy(&mut &*SockRef::from(&connection.socket), &mut io::sink()).ok();
-
         connection.liveness.lock().is_suspected = true;
-        let result = Reader::new(&client.mesh, &connection).read_socket(READ_BUFFER_BYTES);
-        assert_eq!(result.unwrap_err().kind(), ErrorKind::UnexpectedEof);
+        Reader::new(&client.mesh, &connection).handle_ciphertext(&[]).unwrap();
         assert!(connection.liveness.lock().is_suspected);
     }
 }
