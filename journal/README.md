@@ -237,6 +237,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A peer's block request stopped a node with a damaged journal](bugs/block-request-stopped-node.md)
 - [Blocked output kept a node from exiting](bugs/blocked-output-prevented-exit.md)
 - [The documented bridge paid a deposit twice after a loss](bugs/bridge-claims-after-loss.md)
+- [Open: a node prunes into a bucket whose server lacks its disk](bugs/bucket-server-without-disk.md)
 - [The last failures of the seeded campaign](bugs/campaign-failures.md)
 - [A node on a slow link never caught up](bugs/catch-up-on-slow-link.md)
 - [The ceremony accepts old node keys with which the chain cannot start](bugs/ceremony-accepts-old-keys.md)
@@ -640,6 +641,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A partitioned node let the TypeScript light client's trust expire](bugs/typescript-update-from-partitioned-node.md)
 - [The TypeScript light client waited 15 s for a paused node](bugs/typescript-waits-for-silent-node.md)
 - [A pruning leaver was removable with entries that no archive had](bugs/unarchived-entries-reported-removable.md)
+- [The Rust light client counted a provider as compared that it had not asked for the page](bugs/unasked-provider-counted-as-compared.md)
 - [A second handover caused complaints about an honest successor](bugs/uncertified-handover-blames-successor.md)
 - [A proposal's routing could crash a gateway](bugs/unchecked-routing-at-a-gateway.md)
 - [One fee put thousands of transfers into blocks](bugs/unfunded-transfers-in-blocks.md)

@@ -148,7 +148,7 @@ test(
       const claims = new Map<number, [Receipt, Signer]>();
       await waitUntil(`a receipt verifies in the ${name} contract`, async () => {
         const { receipt, state } = await light.fetchReceipt(0);
-        claims.set(receipt.checkpoint.epoch, [receipt, state.current]);
+        claims.set(state.current.epoch, [receipt, state.current]);
         const claim = claims.get((await evm.readProgress(address)).latestEpoch);
         if (!claim) return false;
         return verifyClaim(...claim).then(

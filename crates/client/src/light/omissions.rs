@@ -158,6 +158,9 @@ impl LightClient {
                 .collect();
             let witnesses = Vec::from_iter(witnesses.into_values());
             let mut ends = Vec::from_iter((!is_source_witness).then_some(end));
+            let asked_urls = BTreeSet::from_iter(
+                witnesses.iter().chain([&source]).map(|provider| provider.get_url().to_string()),
+            );
             let comparisons =
                 self.fetch_comparisons(&witnesses, ends.len(), &page, account, cursor).await;
             for (witness, comparison) in witnesses.into_iter().zip(comparisons) {
@@ -194,6 +197,14 @@ impl LightClient {
                     }
                 };
                 errors.insert(url, error);
+            }
+            // A refusal or a page may have caused an update, which a further provider has passed.
+            for provider in &self.providers {
+                let url = provider.get_url();
+                if self.witness_log_sizes.contains_key(url) && !asked_urls.contains(url) {
+                    let cause = "was unavailable when the page was compared".into();
+                    errors.entry(url.into()).or_insert_with(|| create_stale_error(provider, cause));
+                }
             }
             break ends;
         };
