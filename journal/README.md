@@ -147,6 +147,7 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [The cost of a transfer after its commit](measurements/after-commit.md)
 - [The baseline, v0.1.0](measurements/baseline.md)
 - [The cost of a transfer, and overload](measurements/capacity-profile.md)
+- [Checks of the first fixes after 0.6.0](measurements/checks-of-the-first-fixes-of-0-7.md)
 - [The first second of a connection](measurements/cold-connections.md)
 - [A node's CPU time for each transfer](measurements/cost-of-a-transfer.md)
 - [Other measurements of the fixes' cost](measurements/cost-of-the-fixes.md)
@@ -444,6 +445,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [The logs of two providers were not compared](bugs/provider-logs-not-compared.md)
 - [One provider could omit a deposit from a verified page](bugs/provider-omits-deposit.md)
 - [One provider could select an old balance](bugs/provider-selects-old-balance.md)
+- [Open: two faults of provisional directories](bugs/provisional-directories.md)
 - [A seed or a small validator took over the links between validators](bugs/proxy-replaces-direct-connection.md)
 - [`keys prune` deleted a live key](bugs/prune-deletes-live-key.md)
 - [`pruned` for a transaction that had just committed](bugs/pruned-before-barrier.md)

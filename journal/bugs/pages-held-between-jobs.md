@@ -11,6 +11,8 @@ A model tester requested 1,000 pages of 64 KB entries at once, and the node grew
 | Keep the thread permit for both jobs | A store's read and a read barrier lie between them, and a proof's jobs would wait for permits that their own requests hold |
 | Reserve 4 MiB before each read | It admits only 16 small pages at once, and its waiters are invisible to the queue's estimate, which refuses early |
 
+The peak was then 220 to 276 MiB in four runs, against 1,575 in a run without the fix on the same busy machine.
+
 **Cost.** Beyond about 15 pages of the largest entries in progress, a request gets 429 instead of waiting.
 
 **Test.** `a_page_is_refused_unread_while_held_pages_fill_the_limit`.
