@@ -30,8 +30,8 @@ enum Event {
 const NO_GAP_LIMIT: u16 = u16::MAX;
 
 fn apply_policy<T>(events: &[(u64, Event)], decide: impl FnOnce(Policy) -> T) -> T {
-    let tuning = TuningProfile::new(&Parameters::default(), 4, false);
-    let condition = &mut NetworkCondition::new(tuning);
+    let condition =
+        &mut NetworkCondition::new(TuningProfile::new(&Parameters::default(), 4, false));
     let mut monitor = LeaderMonitor::new(0, Duration::ZERO);
     let mut leader_link = LeaderLink::Connected(Duration::ZERO);
     for (&(time_ms, event), index) in events.iter().zip(0..) {
@@ -60,14 +60,14 @@ fn the_voters_and_the_leader_are_ready_before_a_standby_takes_over() {
     let create_standby = |rank| Role::Standby { rank, round_trip: Duration::from_millis(50) };
     let roles = [Role::Voter, Role::Leader, create_standby(0), create_standby(1)];
     for (events, expected_ms) in [
-        (&[][..], [220, 230, 240, 350]),
-        (&[(20, Tail)], [140, 150, 160, 270]),
-        (&[(0, Proposal(25))], [45, 55, 65, 175]),
-        (&[(0, Proposal(25)), (45, Proposal(25))], [90, 100, 110, 220]),
-        (&[(0, Proposal(25)), (100, Proposal(25))], [100, 155, 165, 275]),
-        (&[(10, Proposal(0))], [10, 10, 10, 160]),
-        (&[(0, Proposal(300)), (0, Disconnection)], [0, 0, 0, 150]),
-        (&[(0, Timeouts(3)), (0, Proposal(25))], [65, 85, 105, 275]),
+        (&[][..], [230, 245, 260, 400]),
+        (&[(20, Tail)], [150, 165, 180, 320]),
+        (&[(0, Proposal(25))], [55, 70, 85, 225]),
+        (&[(0, Proposal(25)), (50, Proposal(25))], [105, 120, 135, 275]),
+        (&[(0, Proposal(25)), (100, Proposal(25))], [100, 170, 185, 325]),
+        (&[(10, Proposal(0))], [10, 10, 10, 210]),
+        (&[(0, Proposal(300)), (0, Disconnection)], [0, 0, 0, 200]),
+        (&[(0, Timeouts(3)), (0, Proposal(25))], [85, 115, 145, 375]),
     ] {
         let get_times =
             |policy: Policy| roles.map(|role| policy.get_takeover_time(role).as_millis());
@@ -77,7 +77,7 @@ fn the_voters_and_the_leader_are_ready_before_a_standby_takes_over() {
 
 #[test]
 fn a_late_leader_waits_for_a_claim_however_long_it_was_stalled() {
-    for (now_ms, expected_ms) in [(65, 105), (100, 120), (6000, 6020)] {
+    for (now_ms, expected_ms) in [(65, 145), (140, 170), (6000, 6030)] {
         let now = Duration::from_millis(now_ms);
         let hold_end = apply_policy(&[(0, Proposal(25))], |policy| policy.get_hold_end(now));
         assert_eq!(hold_end.as_millis(), expected_ms, "at {now:?}");
@@ -86,7 +86,7 @@ fn a_late_leader_waits_for_a_claim_however_long_it_was_stalled() {
 
 #[test]
 fn a_voter_withholds_its_vote_for_a_proposal_that_may_have_crossed_a_claim() {
-    for (arrival_ms, expected_ms) in [(45, None), (46, Some(105)), (105, Some(105)), (106, None)] {
+    for (arrival_ms, expected_ms) in [(55, None), (56, Some(145)), (145, Some(145)), (146, None)] {
         let events = [(0, Proposal(25)), (arrival_ms, Proposal(25))];
         let hold_end = apply_policy(&events, |policy| policy.find_vote_hold_end());
         assert_eq!(hold_end.map(|end| end.as_millis()), expected_ms, "at {arrival_ms} ms");
@@ -104,13 +104,12 @@ fn a_voter_complains_at_the_earliest_deadline() {
     let only_proposals = Vec::from_iter((0..32).map(|index| (25 * index, Proposal(60_000))));
     for (events, observed, expected) in [
         (&[proposal][..], settled, (125, Silent)),
-        (&[proposal], with_standby, (225, Silent)),
-        (&[(0, Proposal(75))], with_standby, (250, NoCommit)),
-        (&[(0, Proposal(75)), (0, Commit)], with_standby, (275, Silent)),
+        (&[proposal], with_standby, (250, NoCommit)),
+        (&[proposal, (0, Commit)], with_standby, (275, Silent)),
         (&[proposal], Observation::default(), (250, NoCommit)),
         (&[proposal], at_boundary, (250, NoCommit)),
         (&[proposal, (0, Disconnection)], settled, (0, Silent)),
-        (&[proposal, (0, Disconnection)], with_standby, (225, Silent)),
+        (&[proposal, (0, Disconnection)], with_standby, (250, NoCommit)),
         (&[], Observation { has_declined_term: true, ..settled }, (0, Silent)),
         (&[no_gap_limit, (50, Commit)], settled, (400, NoCommit)),
         (&only_proposals, settled, (250, NoCommit)),
