@@ -16,6 +16,11 @@ export function encodeBatchItem({ body, signature }: Transaction): Uint8Array {
   return concatBytes(length, encodedBody, signatureBytes);
 }
 
+/** Returns the encoded body within the result of `encodeBatchItem`. */
+export function extractBody(item: Uint8Array): Uint8Array {
+  return item.subarray(4, -64);
+}
+
 export function encodeBatch(items: readonly Uint8Array[]): Uint8Array {
   return concatBytes(encodeInteger("a count", items.length, 4), ...items);
 }

@@ -10,7 +10,7 @@
 import { type Hex, bytesToHex, decodeHex } from "./encoding.js";
 import { ApiError } from "./errors.js";
 
-const GENESIS_HASH_HEADER = "handoff-genesis-hash";
+export const GENESIS_HASH_HEADER = "handoff-genesis-hash";
 /** A proxy sends these statuses and those from 500 itself, and they describe no chain. */
 const PROXY_STATUSES = [408, 429];
 

@@ -5,19 +5,26 @@ import { base64 } from "@scure/base";
 import { parseAccount } from "./account.js";
 import type { BalanceProof } from "./balance.js";
 import { type BatchResult, submitBatches } from "./batch.js";
-import { BINARY_CONTENT_TYPE, decodeResults, encodeBatch, encodeBatchItem } from "./binary.js";
+import {
+  BINARY_CONTENT_TYPE,
+  decodeResults,
+  encodeBatch,
+  encodeBatchItem,
+  extractBody,
+} from "./binary.js";
 import { ChainCheck } from "./chain-check.js";
 import { type Hex, bytesToHex, decodeHex, parseExactJson } from "./encoding.js";
 import { ApiError, UnknownOutcomeError, hasApiErrorCode } from "./errors.js";
 import { NodePool } from "./failover.js";
 import type { Handoff } from "./generation.js";
 import type { Heartbeat } from "./heartbeats.js";
+import { IdCheck, compareIds } from "./id-check.js";
 import type { Commit, Cursor, LogPage } from "./log.js";
 import type { ValidatorProfile } from "./operator.js";
 import { MAX_RECEIPT_PAGE_SIZE, type ReceiptPage } from "./page.js";
 import type { StateProof, StateValue } from "./state.js";
 import type { SignedMessage } from "./statement.js";
-import type { Transaction } from "./transaction.js";
+import { type Transaction, encodeTransactionBody } from "./transaction.js";
 import type { Receipt } from "./verifier.js";
 import type { SendWindow } from "./window.js";
 
@@ -112,6 +119,7 @@ export class NodeClient {
   /** The URL without its credentials. */
   readonly url: string;
   readonly #headers: Record<string, string>;
+  readonly #idCheck = new IdCheck();
 
   constructor(
     url: string,
@@ -127,12 +135,16 @@ export class NodeClient {
     return (await this.#sendRequest(path, json, waitMs, generation)) as T;
   }
 
-  /** A `body` of bytes is a binary batch, and the result is then a list. Any other is JSON. */
+  /**
+   * A `body` of bytes is a binary batch, and the result is then a list. Any other is JSON.
+   * `checkResult` throws if the result of a successful response is invalid.
+   */
   async #sendRequest(
     path: string,
     body?: string | Uint8Array,
     waitMs = 0,
     generation = 0,
+    checkResult?: (result: unknown, headers: Headers) => void,
   ): Promise<unknown> {
     const isBinary = body instanceof Uint8Array;
     const url = this.url + path;
@@ -169,9 +181,14 @@ export class NodeClient {
       ).arrayBuffer();
       status = response.status;
       this.chainCheck?.checkResponse(this.url, response);
-      if (response.ok && isBinary) return decodeResults(new Uint8Array(bytes));
-      const value = parseExactJson(new TextDecoder().decode(bytes));
-      if (response.ok) return value;
+      const value =
+        response.ok && isBinary
+          ? decodeResults(new Uint8Array(bytes))
+          : parseExactJson(new TextDecoder().decode(bytes));
+      if (response.ok) {
+        checkResult?.(value, response.headers);
+        return value;
+      }
       const { code } = value as ErrorBody;
       if (code === undefined) throw new Error(`status ${response.status} without an error code`);
       throw createApiError(url, code, value as ErrorBody);
@@ -183,6 +200,25 @@ export class NodeClient {
         isTimeout: (cause as Error).name === "TimeoutError",
       });
     }
+  }
+
+  /** Waits for the commit. After a retryable error the transaction may still commit. */
+  async submitTransaction(transaction: Transaction): Promise<Commit> {
+    const checkCommit = (commit: unknown, headers: Headers) => {
+      const encodedBody = encodeTransactionBody(transaction.body);
+      this.#idCheck.checkId(headers, transaction, encodedBody, (commit as Commit).id);
+    };
+    const json = JSON.stringify(transaction);
+    return (await this.#sendRequest("/v1/transactions", json, 0, 0, checkCommit)) as Commit;
+  }
+
+  /** Throws `not_found` if the node does not know `id`, which must be in lowercase. */
+  async getTransactionStatus(id: Hex): Promise<TransactionStatus> {
+    const checkStatus = (status: unknown) => {
+      compareIds((status as TransactionStatus).id, id);
+    };
+    const path = `/v1/transactions/${id}`;
+    return (await this.#sendRequest(path, undefined, 0, 0, checkStatus)) as TransactionStatus;
   }
 
   /** Waits for the commits of at most 1,000 transactions, and returns one result for each. */
@@ -198,11 +234,26 @@ export class NodeClient {
       }
     });
     const items = encodings.filter((encoding) => encoding instanceof Uint8Array);
-    const results = (await this.#sendRequest(path, encodeBatch(items))) as Item[];
-    if (results.length !== items.length) {
-      const counts = `${results.length} results, expected ${items.length}`;
-      throw new ApiError("unreachable", `${url}: the response has ${counts}`, true, 200);
-    }
+    const checkResults = (value: unknown, headers: Headers) => {
+      const results = value as Item[];
+      if (results.length !== items.length)
+        throw new Error(`the response has ${results.length} results, expected ${items.length}`);
+      let resultIndex = 0;
+      for (const [index, transaction] of transactions.entries()) {
+        const encoding = encodings[index];
+        if (!(encoding instanceof Uint8Array)) continue;
+        const result = results[resultIndex++];
+        if (!result?.error)
+          this.#idCheck.checkId(headers, transaction, extractBody(encoding), result?.id);
+      }
+    };
+    const results = (await this.#sendRequest(
+      path,
+      encodeBatch(items),
+      0,
+      0,
+      checkResults,
+    )) as Item[];
     const responses = results.map((item) =>
       item.error ? createApiError(url, item.error.code, item.error) : item,
     );
@@ -310,9 +361,13 @@ export class Client {
 
   /** Requests any `GET` route with failover. Throws `chain_mismatch` if only other chains respond. */
   async getJson<T>(path: string, waitMs = 0, generation = 0): Promise<T> {
+    return this.#runRead((node) => node.requestJson<T>(path, undefined, waitMs, generation));
+  }
+
+  #runRead<T>(read: (node: NodeClient) => Promise<T>): Promise<T> {
     this.#requireChainCheck();
     return this.#pool.runOperation(
-      (node) => node.requestJson<T>(path, undefined, waitMs, generation),
+      read,
       // After `history_replaced`, only a node of the discarded history could serve the cursor.
       (error) => hasApiErrorCode(error, "not_found") || hasApiErrorCode(error, "history_replaced"),
       // These describe the request, so an unavailable node would repeat them.
@@ -332,7 +387,7 @@ export class Client {
     const isFinal = (error: unknown) =>
       hasApiErrorCode(error, "expired") || refusingNodes.size === this.nodes.length;
     const submitToNode = async (node: NodeClient, window: SendWindow) => {
-      const request = Promise.all([node.requestJson<Commit>("/v1/transactions", transaction)]);
+      const request = Promise.all([node.submitTransaction(transaction)]);
       const [result] = (await window.trackRequest(1, request)) as [Commit | ApiError];
       if (!(result instanceof ApiError)) return result;
       if (isInvalid(result)) refusingNodes.add(node);
@@ -357,7 +412,8 @@ export class Client {
   /** Only `expired` shows that the transaction can never commit. */
   async getTransactionStatus(id: Hex): Promise<TransactionStatus> {
     try {
-      return await this.getJson(`/v1/transactions/${bytesToHex(decodeHex("id", id, 32))}`);
+      const lowercaseId = bytesToHex(decodeHex("id", id, 32));
+      return await this.#runRead((node) => node.getTransactionStatus(lowercaseId));
     } catch (error) {
       if (error instanceof ApiError && error.code === "not_found") return { status: "unknown", id };
       throw error;

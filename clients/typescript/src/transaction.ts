@@ -295,7 +295,16 @@ function buildId(digest: Uint8Array, body: TransactionBody): Hex {
 }
 
 export function computeTransactionId(chainId: Hex, body: TransactionBody): Hex {
-  return buildId(computeDigest(chainId, body), body);
+  return computeEncodedId(chainId, body, encodeTransactionBody(body));
+}
+
+/** Like `computeTransactionId`, for a caller that has the encoding of `body`. */
+export function computeEncodedId(
+  chainId: Hex,
+  body: TransactionBody,
+  encodedBody: Uint8Array,
+): Hex {
+  return buildId(hashEncodedBody(chainId, encodedBody), body);
 }
 
 function expandDomain(domain: SigningDomain): Exclude<SigningDomain, Hex> {

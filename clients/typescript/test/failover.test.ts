@@ -634,7 +634,7 @@ test("a node cannot extend its timeout with short pages of handoffs", async (con
 test("with genesisHash, a node of another chain is skipped until it is corrected", async (context) => {
   const headers = [OTHER_CHAIN_HEADERS, CHAIN_HEADERS];
   const startNode = (index: number) =>
-    startServer(context, () => [200, { position: index }, headers[index] ?? {}]);
+    startServer(context, () => [200, { id, position: index }, headers[index] ?? {}]);
   const client = createClient([await startNode(0), await startNode(1)]);
   assert.equal((await client.getJson<typeof commit>("/v1/log/0")).position, 1);
   headers.reverse();

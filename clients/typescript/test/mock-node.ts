@@ -7,6 +7,7 @@ import { buffer } from "node:stream/consumers";
 import type { TestContext } from "node:test";
 
 import { Client, type ClientOptions } from "../src/index.js";
+import { transactionVectors } from "./fixtures.js";
 
 export type Reply =
   | [status: number, body: unknown, headers?: Record<string, string>]
@@ -15,7 +16,11 @@ export type Reply =
   | "incomplete_body";
 
 export const GENESIS_HASH = "aa".repeat(32);
-export const CHAIN_HEADERS = { "handoff-genesis-hash": GENESIS_HASH };
+export const CHAIN_ID = transactionVectors.chain_id;
+export const CHAIN_HEADERS: Record<string, string> = {
+  "handoff-genesis-hash": GENESIS_HASH,
+  "handoff-chain-id": CHAIN_ID,
+};
 export const OTHER_CHAIN_HEADERS = { "handoff-genesis-hash": "bb".repeat(32) };
 
 export function createClient(urls: string[], options: ClientOptions = {}): Client {

@@ -7,22 +7,24 @@ import { setTimeout as sleep } from "node:timers/promises";
 import {
   type BatchResult,
   type Transaction,
+  computeTransactionId,
   createSigner,
   signTransfer,
   signTransferAsync,
 } from "../src/index.js";
-import { Reader, concatBytes, encodeInteger, encodeString } from "../src/encoding.js";
+import { Reader, concatBytes, decodeHex, encodeInteger, encodeString } from "../src/encoding.js";
 import { readTransaction } from "../src/transaction.js";
 import { SendQueue } from "../src/window.js";
 import { getItem, transactionVectors } from "./fixtures.js";
-import { GENESIS_HASH, createClient, startServer } from "./mock-node.js";
+import { CHAIN_HEADERS, CHAIN_ID, GENESIS_HASH, createClient, startServer } from "./mock-node.js";
 
 const template = getItem(transactionVectors.valid, 0).transaction;
 
+/** Under ZIP 215, a signature of zeros by this sender is valid for every message. */
 function buildTransactions(count: number): Transaction[] {
   return Array.from({ length: count }, (_, nonce) => ({
-    ...template,
-    body: { ...template.body, nonce: String(nonce) },
+    body: { ...template.body, sender: "00".repeat(32), nonce: String(nonce) },
+    signature: "00".repeat(64),
   }));
 }
 
@@ -43,13 +45,14 @@ function decodeBatch(bytes: Uint8Array): Transaction[] {
   );
 }
 
-/** A commit has an id of zeros, epoch 0 and the outcome of a transfer. */
-function encodeResults(items: { position?: number }[]): Uint8Array {
+/** A commit has epoch 0 and the outcome of a transfer. */
+function encodeResults(items: { id?: string; position?: number }[]): Uint8Array {
   const encodings = items.map((item) =>
     item.position === undefined
       ? concatBytes(Uint8Array.of(1), encodeString(JSON.stringify(item)))
       : concatBytes(
-          new Uint8Array(33),
+          Uint8Array.of(0),
+          decodeHex("id", item.id ?? "", 32),
           encodeInteger("position", item.position, 8),
           new Uint8Array(9),
         ),
@@ -66,7 +69,8 @@ function startNode(
 ): Promise<string> {
   const buildItem = async ({ body }: Transaction) => {
     const code = await decide(Number(body.nonce));
-    if (code === undefined) return { position: Number(body.nonce), outcome: "success" };
+    const id = computeTransactionId(CHAIN_ID, body);
+    if (code === undefined) return { id, position: Number(body.nonce), outcome: "success" };
     const retryable = ["overloaded", "stale"].includes(code);
     return { error: { code, message: code, retryable, retry_after_ms: retryAfterMs } };
   };
@@ -150,11 +154,40 @@ test("a transaction that cannot be encoded does not affect the others", async (c
 });
 
 test("a response with too few results resolves no transaction", async (context) => {
-  const url = await startServer(context, () => [200, encodeResults([{ position: 0 }])]);
+  const id = computeTransactionId(CHAIN_ID, getItem(buildTransactions(1), 0).body);
+  const url = await startServer(context, () => [200, encodeResults([{ id, position: 0 }])]);
   const results = await createClient([url], { retryTimeoutMs: 0 }).submitBatch(
     buildTransactions(2),
   );
   assert.deepEqual(summarizeResults(results), Array(2).fill("UnknownOutcomeError unreachable"));
+});
+
+test("a response with another id than the transaction's is invalid", async (context) => {
+  const [expected, other] = [0, 1].map((index) => getItem(transactionVectors.valid, index).id);
+  const otherChainId = "cc".repeat(32);
+  const honestUrl = await startServer(context, ({ pathname }) => {
+    const commit = { id: String(expected), position: 7 };
+    return [200, pathname.endsWith("batch") ? encodeResults([commit]) : commit];
+  });
+  for (const [id, chainId] of [
+    [String(other), CHAIN_ID],
+    [computeTransactionId(otherChainId, template.body), otherChainId],
+  ] as const) {
+    const url = await startServer(context, ({ pathname }) => [
+      200,
+      pathname.endsWith("batch") ? encodeResults([{ id, position: 0 }]) : { id, position: 0 },
+      { ...CHAIN_HEADERS, "handoff-chain-id": chainId },
+    ]);
+    const connect = (...urls: string[]) => createClient(urls, { retryTimeoutMs: 0 });
+    await assert.rejects(connect(url).submitTransaction(template), { name: "UnknownOutcomeError" });
+    assert.deepEqual(summarizeResults(await connect(url).submitBatch([template])), [
+      "UnknownOutcomeError unreachable",
+    ]);
+    assert.equal((await connect(url, honestUrl).submitTransaction(template)).id, expected);
+    assert.deepEqual(summarizeResults(await connect(url, honestUrl).submitBatch([template])), [7]);
+    const status = await connect(url, honestUrl).getTransactionStatus(String(expected));
+    assert.equal(status.id, expected);
+  }
 });
 
 test("a backlog causes fewer than two requests for each transaction", async (context) => {

@@ -140,6 +140,13 @@ pub enum TransactionStatus {
 }
 
 impl TransactionStatus {
+    pub fn get_id(&self) -> TransactionId {
+        match self {
+            Self::Unknown { id } | Self::Pending { id } | Self::Expired { id } => *id,
+            Self::Committed(commit) | Self::Rejected(commit) => commit.id,
+        }
+    }
+
     pub fn get_commit(&self) -> Option<Commit> {
         match self {
             Self::Committed(commit) | Self::Rejected(commit) => Some(commit.clone()),

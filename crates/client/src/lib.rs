@@ -13,6 +13,7 @@ mod endpoint;
 mod error;
 mod failover;
 mod heartbeats;
+mod id_check;
 mod light;
 mod node;
 mod signing;

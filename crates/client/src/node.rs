@@ -19,7 +19,7 @@ use handoff_types::{
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, HeaderValue};
-use hyper::{Method, Request, Response};
+use hyper::{HeaderMap, Method, Request, Response};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
@@ -31,6 +31,7 @@ use crate::alternatives::PROBE_TIMEOUT;
 use crate::chain_check::ChainCheck;
 use crate::connector::{Connector, build_connector};
 use crate::endpoint::Endpoint;
+use crate::id_check::{IdCheck, compare_ids};
 
 /// Longer than the server's longest wait, not counting a long poll.
 pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_millis(COMMIT_TIMEOUT_MS + 5000);
@@ -68,6 +69,7 @@ pub struct NodeClient {
     pub(crate) alternatives: Arc<[NodeClient]>,
     /// The nodes of a [`crate::Client`] share it.
     pub(crate) chain_check: Option<ChainCheck>,
+    id_check: IdCheck,
     /// The `handoff-generation` header of each request. Without the header it is 0.
     generation: u64,
     /// Whether the bodies of requests and of successful responses are binary instead of JSON.
@@ -116,6 +118,7 @@ impl NodeClient {
             submission_count: Arc::default(),
             alternatives: Arc::default(),
             chain_check: None,
+            id_check: IdCheck::default(),
             generation: 0,
             is_binary: false,
         })
@@ -234,10 +237,31 @@ impl NodeClient {
         serde_json::from_slice(body).map_err(|error| self.describe_invalid_response(status, error))
     }
 
-    async fn post_transaction<T: DeserializeOwned>(&self, path: &str, body: Bytes) -> Result<T> {
+    /// Like [`NodeClient::send_request`], and also returns the response's headers.
+    async fn send_submission(&self, path: &str, body: Bytes) -> Result<(u16, Bytes, HeaderMap)> {
+        let mut response = self.fetch_response(path, Some(body)).await?;
+        if let Some(chain_check) = &self.chain_check {
+            chain_check.check_response(self.get_url(), &response)?;
+        }
+        let map = std::mem::take(response.headers_mut());
+        let (status, body) = self.check_status(path, response)?;
+        Ok((status, body, map))
+    }
+
+    /// `body` is the JSON of `transaction`.
+    async fn post_transaction<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        transaction: &Transaction,
+        body: Bytes,
+        get_id: fn(&T) -> TransactionId,
+    ) -> Result<T> {
         self.submission_count.fetch_add(1, Ordering::Relaxed);
-        let (status, body) = self.send_request(path, Some(body)).await?;
-        self.parse_json(status, &body)
+        let (status, body, map) = self.send_submission(path, body).await?;
+        let response = self.parse_json(status, &body)?;
+        (self.id_check.check_ids(&map, &[(transaction, get_id(&response))]))
+            .map_err(|cause| self.describe_invalid_response(status, cause))?;
+        Ok(response)
     }
 
     /// Like [`NodeClient::get_json`], without parsing the body.
@@ -269,11 +293,16 @@ impl NodeClient {
 
     /// Waits for the commit. After a retryable error the transaction may still commit.
     pub async fn submit_transaction(&self, transaction: &Transaction) -> Result<Commit> {
-        self.submit_json(encode_json(transaction)).await
+        self.submit_json(transaction, encode_json(transaction)).await
     }
 
-    pub(crate) async fn submit_json(&self, transaction: Bytes) -> Result<Commit> {
-        self.post_transaction("/v1/transactions", transaction).await
+    pub(crate) async fn submit_json(
+        &self,
+        transaction: &Transaction,
+        body: Bytes,
+    ) -> Result<Commit> {
+        self.post_transaction("/v1/transactions", transaction, body, |commit: &Commit| commit.id)
+            .await
     }
 
     /// Returns once the node has queued the transaction in memory, which promises nothing.
@@ -281,32 +310,43 @@ impl NodeClient {
         &self,
         transaction: &Transaction,
     ) -> Result<TransactionStatus> {
-        self.post_transaction("/v1/transactions?wait=false", encode_json(transaction)).await
+        let (path, body) = ("/v1/transactions?wait=false", encode_json(transaction));
+        self.post_transaction(path, transaction, body, TransactionStatus::get_id).await
     }
 
     /// Waits for each commit, and returns one item for each transaction.
     pub async fn submit_batch(&self, transactions: Vec<Transaction>) -> Result<Vec<BatchItem>> {
-        self.submit_encoded_batch(encode_batch(transactions.iter()), transactions.len()).await
+        self.submit_borrowed_batch(&Vec::from_iter(&transactions)).await
     }
 
-    pub(crate) async fn submit_encoded_batch(
+    pub(crate) async fn submit_borrowed_batch(
         &self,
-        body: Vec<u8>,
-        transaction_count: usize,
+        transactions: &[&Transaction],
     ) -> Result<Vec<BatchItem>> {
-        self.submission_count.fetch_add(transaction_count as u64, Ordering::Relaxed);
+        self.submission_count.fetch_add(transactions.len() as u64, Ordering::Relaxed);
         let client = Self { is_binary: true, ..self.clone() };
-        let (status, body) =
-            client.send_request("/v1/transactions/batch", Some(body.into())).await?;
-        decode_results(&body).map_err(|error| self.describe_invalid_response(status, error))
+        let body = encode_batch(transactions.iter().copied()).into();
+        let (status, body, map) = client.send_submission("/v1/transactions/batch", body).await?;
+        let items =
+            decode_results(&body).map_err(|error| self.describe_invalid_response(status, error))?;
+        let accepted =
+            transactions.iter().zip(&items).filter_map(|(transaction, item)| match item {
+                BatchItem::Status(status) => Some((*transaction, status.get_id())),
+                BatchItem::Error { .. } => None,
+            });
+        (self.id_check.check_ids(&map, &Vec::from_iter(accepted)))
+            .map_err(|cause| self.describe_invalid_response(status, cause))?;
+        Ok(items)
     }
 
     pub async fn get_transaction(&self, id: &TransactionId) -> Result<TransactionStatus> {
-        match self.get_json(&format!("/v1/transactions/{id}")).await {
+        match self.get_json::<TransactionStatus>(&format!("/v1/transactions/{id}")).await {
             Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
                 Ok(TransactionStatus::Unknown { id: *id })
             }
-            result => result,
+            Err(error) => Err(error),
+            Ok(status) => (compare_ids(status.get_id(), *id).map(|()| status))
+                .map_err(|cause| self.describe_invalid_response(200, cause)),
         }
     }
 

@@ -522,7 +522,7 @@ async fn a_transaction_that_is_retried_until_the_timeout_does_not_block_later_ba
     let router = Router::new().route("/v1/transactions/batch", post(submit_batch));
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.expect("a port is free");
     let url = format!("http://{}", listener.local_addr().expect("the socket is bound"));
-    tokio::spawn(axum::serve(listener, router).into_future());
+    support::serve_router(listener, router);
     let client = Client::new([url]).expect("the URL is valid");
     let transactions: Vec<_> = (0..=MAX_BATCH_SIZE as u64).map(build_transaction).collect();
     let observed_indices = parking_lot::Mutex::new(Vec::new());

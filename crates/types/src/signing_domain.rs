@@ -97,6 +97,13 @@ impl Transaction {
     pub fn has_bound_signature(&self) -> bool {
         self.signature.0[FLAG_INDEX] & BOUND_FLAG != 0
     }
+
+    /// Unlike [`Self::verify`], it does not check the form, whose rules a later release may change.
+    pub fn has_valid_signature(&self, domain: SigningDomain) -> bool {
+        let digest = self.body.compute_digest(&domain.chain_id);
+        let (message, signature) = domain.decode_signature(self, &digest);
+        self.body.sender.verify(&message.0, &signature).is_ok()
+    }
 }
 
 #[cfg(test)]

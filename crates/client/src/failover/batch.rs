@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{FuturesOrdered, StreamExt};
-use handoff_api::binary::{LENGTH_BYTES, encode_batch};
+use handoff_api::binary::LENGTH_BYTES;
 use handoff_api::{BatchItem, Commit, MAX_BATCH_SIZE, MAX_BODY_BYTES, TransactionStatus};
 use handoff_types::{Transaction, get_encoded_size};
 use tokio::sync::watch;
@@ -76,8 +76,7 @@ fn split_batches(mut transactions: &[Transaction]) -> impl Iterator<Item = &[Tra
 
 async fn send_attempt(
     node: &Node,
-    body: Vec<u8>,
-    transaction_count: usize,
+    transactions: &[&Transaction],
     timeout: Duration,
 ) -> Result<Vec<BatchItem>, ClientError> {
     let wait_for_timeout = async {
@@ -93,7 +92,7 @@ async fn send_attempt(
     // The request's own timeout still bounds the wait at a node that responds to only other requests.
     let client = node.client.with_timeout(timeout.max(DEFAULT_TIMEOUT));
     tokio::select! {
-        result = client.submit_encoded_batch(body, transaction_count) => result,
+        result = client.submit_borrowed_batch(transactions) => result,
         () = wait_for_timeout => Err(ClientError::Timeout { url: client.get_url().into(), timeout }),
     }
 }
@@ -269,9 +268,9 @@ impl Client {
     ) -> (Arc<Node>, Vec<BatchItem>) {
         let other = self.wait_for_hedge(node, slots, started_at).await;
         let guard = self.state.lock().pool.start_request(&other, slots.len());
-        let body = encode_batch(slots.iter().map(|slot| slot.transaction));
+        let transactions = Vec::from_iter(slots.iter().map(|slot| slot.transaction));
         let is_retryable = |item: &_| matches!(item, BatchItem::Error { error } if error.retryable);
-        match send_attempt(&other, body, slots.len(), timeout).await {
+        match send_attempt(&other, &transactions, timeout).await {
             Ok(items) if !items.iter().any(is_retryable) => return (other, items),
             result => self.record_responses(&other, &list_responses(result, slots.len())),
         };
@@ -309,14 +308,14 @@ impl Client {
         let open_slots = slots.iter_mut().filter(|slot| slot.should_send_to(node));
         let slots: Vec<_> =
             open_slots.take(node.update_window(|window| window.get_size())).collect();
-        let body = encode_batch(slots.iter().map(|slot| slot.transaction));
+        let transactions = Vec::from_iter(slots.iter().map(|slot| slot.transaction));
         let started_at = Instant::now();
         let _guard = self.state.lock().pool.start_request(node, slots.len());
         let excluded = slots[0].refusals.get_refusing_nodes().iter().chain([node]).collect();
         let failed_nodes = slots[0].refusals.get_failed_nodes();
         let (responder, result) = tokio::select! {
             biased;
-            result = send_attempt(node, body, slots.len(), *timeout) => (node.clone(), result),
+            result = send_attempt(node, &transactions, *timeout) => (node.clone(), result),
             (other, items) = self.run_hedge(node, &slots, started_at, *timeout) => (other, Ok(items)),
             other = wait_for_replacement(&self.state, node, excluded, failed_nodes, slots.len()) => {
                 return NextAttempt::Replacement(other);

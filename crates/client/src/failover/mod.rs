@@ -31,7 +31,6 @@ mod window;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_util::future::{FutureExt, OptionFuture};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use handoff_api::{ApiError, Commit};
@@ -255,7 +254,7 @@ impl Client {
             was_overtaken: false,
             wake_at: Instant::now(),
         };
-        let attempts = Box::pin(submission.run_attempts(encode_json(transaction)));
+        let attempts = Box::pin(submission.run_attempts(transaction));
         let result = timeout_at(deadline, attempts).await;
         for request in std::mem::take(&mut submission.in_flight) {
             submission.report_attempt(&request, AttemptResult::Abandoned);
@@ -305,7 +304,8 @@ struct Submission<'a, Observer> {
 }
 
 impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
-    async fn run_attempts(&mut self, body: Bytes) -> Result<Commit, SubmitError> {
+    async fn run_attempts(&mut self, transaction: &Transaction) -> Result<Commit, SubmitError> {
+        let body = encode_json(transaction);
         let (mut responses, mut replacement) = (FuturesUnordered::new(), None);
         loop {
             if self.refusals.get_last_error().is_some()
@@ -326,7 +326,7 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
                 self.in_flight.push(request.clone());
                 self.was_overtaken = false;
                 responses.push(async move {
-                    (request.node.client.submit_json(body).await, request, guard)
+                    (request.node.client.submit_json(transaction, body).await, request, guard)
                 });
             }
             let newest =

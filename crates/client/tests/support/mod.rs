@@ -22,14 +22,14 @@ use handoff_api::{
     TransactionStatus, headers,
 };
 use handoff_types::{
-    AccountId, Action, Epoch, Hash, Nonce, Outcome, Position, Transaction, TransactionBody,
-    TransactionId,
+    AccountId, Action, ChainId, Epoch, Hash, Nonce, Outcome, Position, Transaction, TransactionBody,
 };
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 pub const GENESIS_HASH: Hash = Hash([1; 32]);
+pub const CHAIN_ID: ChainId = ChainId([3; 32]);
 const HEARTBEATS_PER_STREAM: usize = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -63,6 +63,7 @@ pub struct MockNode {
     arrival_times: ArrivalTimes,
 }
 
+/// Under ZIP 215, its signature is valid for every message.
 pub fn build_transaction(nonce: u64) -> Transaction {
     let (sender, action) = (AccountId::default(), Action::Leave {});
     let body = TransactionBody { sender, nonce: Nonce(nonce), expires_at_ms: u64::MAX, action };
@@ -78,13 +79,18 @@ pub fn decode_batch(body: &[u8]) -> Vec<Transaction> {
 
 /// The position is the nonce.
 pub fn build_status(transaction: &Transaction) -> TransactionStatus {
-    let (id, position) = (TransactionId::default(), Position(transaction.body.nonce.0));
+    let (id, position) =
+        (transaction.body.compute_id(&CHAIN_ID), Position(transaction.body.nonce.0));
     Commit::new(id, position, Epoch(0), Outcome::Transferred).into()
 }
 
-fn serve_router(listener: tokio::net::TcpListener, router: Router) {
+pub fn serve_router(listener: tokio::net::TcpListener, router: Router) {
     let router = router.layer(map_response(async |response: Response| {
-        ([(headers::GENESIS_HASH, GENESIS_HASH.to_string())], response)
+        let chain_headers = [
+            (headers::GENESIS_HASH, GENESIS_HASH.to_string()),
+            (headers::CHAIN_ID, CHAIN_ID.to_string()),
+        ];
+        (chain_headers, response)
     }));
     let listener = listener.tap_io(|stream| stream.set_nodelay(true).expect("it is a TCP socket"));
     tokio::spawn(axum::serve(listener, router).into_future());
