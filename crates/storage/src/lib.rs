@@ -11,6 +11,7 @@
 mod account_index;
 mod applied_plan;
 mod blobs;
+mod bulk_writes;
 mod conflict;
 mod disk;
 mod error;

@@ -82,7 +82,9 @@ impl Snapshots {
         parts: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<SnapshotFile, StorageError> {
         let header = Format::Increment.encode_header(&(height, previous_height));
-        self.create_file(height, header, parts)
+        let file = self.create_file(height, header, parts)?;
+        self.volume.record_append(&get_path(height), 0..file.byte_count);
+        Ok(file)
     }
 
     /// Lists the heights of all snapshots, in increasing order.

@@ -8,8 +8,10 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use rustix::io::Errno;
 
+use crate::bulk_writes::BulkWrites;
 use crate::disk::{DIRECTORIES, get_directory};
 use crate::error::WithPath;
 use crate::frame::{FRAME_OVERHEAD, Format, get_frame_length, parse_frame};
@@ -32,6 +34,7 @@ pub struct Volume {
     disk: Arc<dyn Disk>,
     failure: Arc<OnceLock<String>>,
     shards: Arc<ShardTable>,
+    bulk_writes: Arc<Mutex<BulkWrites>>,
     /// See [`Volume::isolate_failures`].
     is_isolated: bool,
     /// Shifts the offsets at which writeback starts. Validators write the same bytes at the same
@@ -43,8 +46,9 @@ impl Volume {
     /// Removes temporary files, and makes durable the names that a killed process left unsynced.
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
         let writeback_phase = u64::from(disk.sample_salt()) * PAGE_BYTES % WRITEBACK_BYTES;
-        let (failure, shards) = Default::default();
-        let volume = Self { disk, failure, shards, is_isolated: false, writeback_phase };
+        let (failure, shards, bulk_writes) = Default::default();
+        let volume =
+            Self { disk, failure, shards, bulk_writes, is_isolated: false, writeback_phase };
         for directory in DIRECTORIES {
             volume.remove_temporary_files(directory)?;
         }
@@ -92,6 +96,23 @@ impl Volume {
                 self.record_failure(error);
             }
         })
+    }
+
+    /// Lets [`Volume::evict_bulk_writes`] evict `range` of `path`, which has just been written.
+    pub fn record_append(&self, path: &str, range: Range<u64>) {
+        self.bulk_writes.lock().record_write(path, range);
+    }
+
+    /// Evicts the expired [`BulkWrites`] from the page cache. It may wait for other processors, so no
+    /// vote must wait for the caller.
+    pub fn evict_bulk_writes(&self) {
+        let pop_write = || self.bulk_writes.lock().pop_expired_write();
+        for (path, range) in std::iter::from_fn(pop_write) {
+            // The file may have been pruned.
+            if let Ok(file) = self.disk.open_file(&path) {
+                file.start_writeback(range);
+            }
+        }
     }
 
     pub fn sample_salt(&self) -> u32 {
@@ -406,6 +427,11 @@ impl File {
             self.start_writeback(start..end);
         }
         Ok(())
+    }
+
+    /// See [`Volume::record_append`].
+    pub fn record_append(&self, range: Range<u64>) {
+        self.volume.record_append(&self.path, range);
     }
 
     pub fn start_writeback(&self, range: Range<u64>) {

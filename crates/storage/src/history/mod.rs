@@ -230,6 +230,7 @@ impl History {
         self.compare_entries(entries, leaf_hashes)?;
         self.0.recent_records.add_entries(entries);
         self.lock_writer()?.write_records(&zip_records(entries, ids, leaf_hashes), None)?;
+        self.0.volume.evict_bulk_writes();
         entries.last().map_or(Ok(()), |last| self.record_verified_size(last.position.next().0))
     }
 

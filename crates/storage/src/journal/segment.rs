@@ -202,6 +202,7 @@ impl SegmentWriter {
 
     fn write_buffer(&mut self) -> Result<(), StorageError> {
         self.file.write_bytes(self.buffer.offset.into(), &self.buffer.bytes)?;
+        self.file.record_append(self.buffer.offset.into()..self.buffer.get_end().into());
         self.buffer.advance();
         self.file_length = self.file_length.max(self.buffer.offset.into());
         self.last_written_frame = self.buffer.last_frame;

@@ -151,6 +151,7 @@ impl Writer<'_> {
         let count = batch.get_entry_count();
         batch.add_leaves(&Vec::from_iter(records[..count].iter().map(|record| *record.leaf_hash)));
         file.write_paced(offset, &self.buffer)?;
+        file.record_append(offset..offset + self.buffer.len() as u64);
 
         self.state.write().segments.update(start, |segment| segment.index_entries(&batch));
         let frontier = batch.frontier;
