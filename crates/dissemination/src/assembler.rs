@@ -8,7 +8,7 @@ use handoff_types::{Hash, PublicKey, compute_transfer_time};
 
 use crate::layout::{Layout, hash_shard};
 use crate::plan::{MAX_COPIES_PER_BLOCK, count_copies};
-use crate::{Manifest, RelayDuty, Shard};
+use crate::{Manifest, RelayDuty, Roles, Shard};
 
 /// Past either limit, the oldest assembly is dropped, and its block is fetched if it is needed.
 const MAX_ASSEMBLIES: usize = 96;
@@ -19,11 +19,22 @@ const MAX_EARLY_BYTES_PER_PEER: usize = 512 << 10;
 const EARLY_SHARD_LIFETIME: Duration = Duration::from_secs(1);
 /// A smaller shard counts as this much, which also limits their number.
 const MIN_ACCOUNTED_BYTES: usize = 4 << 10;
+/// A relay keeps a parity shard this long. A later recipient fetches the block.
+const DEFERRED_SHARD_LIFETIME: Duration = Duration::from_secs(2);
+/// Parity is requested after this fraction of the payload's transfer time, and once more after as long
+/// again. A relay's copies take a quarter of that time at 1 Gbit/s, and a fetch waits for all of it.
+const REQUEST_DELAY_DIVISOR: u32 = 3;
 
 pub enum Event {
     Relay {
         recipients: Vec<PublicKey>,
         shard: Shard,
+    },
+    /// The caller passes this to [`Assembler::serve_request`] at `relay`.
+    Request {
+        relay: PublicKey,
+        block_hash: Hash,
+        shard_index: u8,
     },
     /// The caller must check the bytes against the block's header.
     PayloadAvailable {
@@ -38,7 +49,13 @@ struct Assembly {
     shard_hashes: Vec<Hash>,
     /// The shards are `None` once the payload is rebuilt.
     shards: Option<BTreeMap<usize, Vec<u8>>>,
-    duties: Vec<RelayDuty>,
+    /// A copy is removed when it is sent, so no request is served twice.
+    roles: Roles,
+    /// The shards of the deferred duties that have arrived.
+    deferred_shards: Vec<Shard>,
+    /// When the parity shards that may be requested began to suffice, or were first requested.
+    waiting_since: Option<Duration>,
+    has_requested_parity: bool,
     started_at: Duration,
     /// When the proposal or a shard last arrived.
     progress_at: Duration,
@@ -49,24 +66,77 @@ impl Assembly {
         self.shards.as_ref().map_or(0, |_| self.layout.data_count * self.layout.shard_bytes)
     }
 
+    fn count_held_bytes(&self) -> usize {
+        self.count_reserved_bytes() + self.roles.deferred_duties.len() * self.layout.shard_bytes
+    }
+
+    fn get_request_time(&self) -> Option<Duration> {
+        let delay = compute_transfer_time(self.count_reserved_bytes()) / REQUEST_DELAY_DIVISOR;
+        let is_pending = self.shards.is_some() && !self.roles.parity_sources.is_empty();
+        Some(self.waiting_since.filter(|_| is_pending)? + delay)
+    }
+
+    /// Asks for as many shards as are missing. The second call asks every relay that has not responded.
+    fn request_parity(&mut self, events: &mut VecDeque<Event>, now: Duration) {
+        self.waiting_since = Some(now);
+        let received_count = self.shards.as_ref().map_or(0, BTreeMap::len);
+        let sources = match std::mem::replace(&mut self.has_requested_parity, true) {
+            false => {
+                let missing_count = self.layout.data_count - received_count;
+                self.roles.parity_sources.iter().take(missing_count).copied().collect()
+            }
+            true => std::mem::take(&mut self.roles.parity_sources),
+        };
+        let block_hash = self.block_hash;
+        events.extend(sources.into_iter().map(|(shard_index, relay)| Event::Request {
+            relay,
+            block_hash,
+            shard_index,
+        }));
+    }
+
+    fn serve_request(
+        &mut self,
+        recipient: &PublicKey,
+        shard_index: u8,
+        events: &mut VecDeque<Event>,
+    ) {
+        let duties = self.roles.deferred_duties.iter_mut();
+        let copies = duties
+            .filter(|duty| duty.shard_index == shard_index)
+            .flat_map(|duty| duty.recipients.extract_if(.., |other| other == recipient));
+        let recipients = Vec::from_iter(copies);
+        match self.deferred_shards.iter().find(|shard| shard.index == shard_index) {
+            _ if recipients.is_empty() => {}
+            Some(shard) => events.push_back(Event::Relay { recipients, shard: shard.clone() }),
+            None => self.roles.duties.push(RelayDuty { shard_index, recipients }),
+        }
+    }
+
     fn add_shard(&mut self, shard: Shard, events: &mut VecDeque<Event>, now: Duration) {
         let index = usize::from(shard.index);
-        let has_duty = self.duties.iter().any(|duty| duty.shard_index == shard.index);
+        let is_own = |duty: &RelayDuty| duty.shard_index == shard.index;
+        let has_duty = self.roles.duties.iter().any(is_own);
+        let is_deferred = self.roles.deferred_duties.iter().any(is_own)
+            && self.deferred_shards.iter().all(|other| other.index != shard.index);
         let is_needed = self.shards.as_ref().is_some_and(|shards| !shards.contains_key(&index));
-        if !(has_duty || is_needed)
+        if !(has_duty || is_deferred || is_needed)
             || shard.bytes.len() != self.layout.shard_bytes
             || self.shard_hashes.get(index) != Some(&hash_shard(&shard.bytes))
         {
             return;
         }
-        for RelayDuty { recipients, .. } in
-            self.duties.extract_if(.., |duty| duty.shard_index == shard.index)
-        {
+        for RelayDuty { recipients, .. } in self.roles.duties.extract_if(.., |duty| is_own(duty)) {
             events.push_back(Event::Relay { recipients, shard: shard.clone() });
         }
+        self.deferred_shards.extend(is_deferred.then(|| shard.clone()));
         let Some(shards) = &mut self.shards else { return };
         shards.insert(index, shard.bytes);
         self.progress_at = now;
+        self.roles.parity_sources.retain(|(other, _)| *other != shard.index);
+        if shards.len() + self.roles.parity_sources.len() >= self.layout.data_count {
+            self.waiting_since.get_or_insert(now);
+        }
         let complete = self.shards.take_if(|shards| shards.len() >= self.layout.data_count);
         if let Some(bytes) = complete.and_then(|shards| self.layout.decode_shards(shards)) {
             events.push_back(Event::PayloadAvailable { block_hash: self.block_hash, bytes });
@@ -74,9 +144,9 @@ impl Assembly {
     }
 }
 
-fn has_repeated_copy(duties: &[RelayDuty]) -> bool {
+fn has_repeated_copy<'a>(mut duties: impl Iterator<Item = &'a RelayDuty>) -> bool {
     let mut seen = BTreeSet::new();
-    !duties.iter().all(|duty| {
+    !duties.all(|duty| {
         duty.recipients.iter().all(|recipient| seen.insert((duty.shard_index, recipient)))
     })
 }
@@ -99,14 +169,15 @@ impl Assembler {
         &mut self,
         block_hash: Hash,
         Manifest { payload_bytes, shard_hashes }: Manifest,
-        duties: Vec<RelayDuty>,
+        roles: impl Into<Roles>,
         now: Duration,
     ) -> bool {
-        let layout = Layout::new(payload_bytes as usize);
+        let (layout, roles) = (Layout::new(payload_bytes as usize), roles.into());
+        let duties = roles.duties.iter().chain(&roles.deferred_duties);
         if payload_bytes as usize > MAX_PAYLOAD_BYTES
             || shard_hashes.len() != layout.count_shards()
-            || count_copies(&duties) > MAX_COPIES_PER_BLOCK
-            || has_repeated_copy(&duties)
+            || count_copies(duties.clone()) > MAX_COPIES_PER_BLOCK
+            || has_repeated_copy(duties)
         {
             return false;
         }
@@ -116,7 +187,10 @@ impl Assembler {
             layout,
             shard_hashes,
             shards,
-            duties,
+            roles,
+            deferred_shards: Vec::new(),
+            waiting_since: None,
+            has_requested_parity: false,
             started_at: now,
             progress_at: now,
         };
@@ -129,7 +203,7 @@ impl Assembler {
             .for_each(|(_, shard, _)| assembly.add_shard(shard, &mut self.events, now));
         self.assemblies.push_back(assembly);
         while self.assemblies.len() > MAX_ASSEMBLIES
-            || self.assemblies.iter().map(Assembly::count_reserved_bytes).sum::<usize>()
+            || self.assemblies.iter().map(Assembly::count_held_bytes).sum::<usize>()
                 > MAX_ASSEMBLY_BYTES
         {
             self.assemblies.pop_front();
@@ -161,6 +235,30 @@ impl Assembler {
 
     pub fn remove_expired_shards(&mut self, now: Duration) {
         while self.early_shards.pop_front_if(|(.., expires_at)| now >= *expires_at).is_some() {}
+        let is_expired =
+            |assembly: &&mut Assembly| now >= assembly.started_at + DEFERRED_SHARD_LIFETIME;
+        for assembly in self.assemblies.iter_mut().take_while(is_expired) {
+            (assembly.roles.deferred_duties, assembly.deferred_shards) = Default::default();
+        }
+    }
+
+    /// Requests the parity shards that replace overdue data shards. Returns when to call this again.
+    pub fn request_overdue_parity(&mut self, now: Duration) -> Option<Duration> {
+        for assembly in &mut self.assemblies {
+            if assembly.get_request_time().is_some_and(|due_at| now >= due_at) {
+                assembly.request_parity(&mut self.events, now);
+            }
+        }
+        self.assemblies.iter().filter_map(Assembly::get_request_time).min()
+    }
+
+    /// Sends a parity shard to `recipient`, now or when it arrives, if that is a deferred duty.
+    pub fn serve_request(&mut self, recipient: &PublicKey, block_hash: &Hash, shard_index: u8) {
+        if let Some(assembly) =
+            self.assemblies.iter_mut().rev().find(|assembly| assembly.block_hash == *block_hash)
+        {
+            assembly.serve_request(recipient, shard_index, &mut self.events);
+        }
     }
 
     /// Stops collecting the shards of a block that was fetched, but still relays them.

@@ -13,7 +13,7 @@ const MAX_UNCODED_BYTES: usize = 24 << 10;
 const TARGET_SHARD_BYTES: usize = 16 << 10;
 const MIN_DATA_SHARDS: usize = 4;
 /// Each shard is a packet for every node, and its relay costs the leader another.
-const MAX_DATA_SHARDS: usize = 8;
+pub const MAX_DATA_SHARDS: usize = 8;
 
 /// A layout follows from the payload's size, so that a leader cannot choose an expensive one.
 #[derive(Clone, Copy, Debug)]

@@ -5,6 +5,7 @@
 //! names a relay for each shard in each locality ([`plan_broadcast`]). Its proposal tells each node
 //! the shards' hashes and the order of the relays, so shards need no signature. Each node rebuilds
 //! the payload ([`Assembler`]), or fetches the block if the shards do not arrive ([`Fetcher`]).
+//! The relays of a large payload's parity shards send those only on request ([`Roles`]).
 
 mod assembler;
 mod compression;
@@ -20,5 +21,8 @@ pub use assembler::{Assembler, Event};
 pub use compression::{Compressible, compress_payload, decompress_payload};
 pub use erasure_tables::initialize_erasure_tables;
 pub use fetcher::Fetcher;
+pub use layout::MAX_DATA_SHARDS;
 pub use localities::Localities;
-pub use plan::{Assignment, Broadcast, Manifest, RelayDuty, Shard, assign_relays, plan_broadcast};
+pub use plan::{
+    Assignment, Broadcast, Manifest, RelayDuty, Roles, Shard, assign_relays, plan_broadcast,
+};

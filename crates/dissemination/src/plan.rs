@@ -1,6 +1,6 @@
 //! The leader's choice of who relays which shard to whom.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_types::{Hash, PublicKey};
@@ -16,6 +16,8 @@ const UNCODED_RELAY_COUNT: usize = 2;
 /// Above this, the leader sends each shard once, and the relays of its own group serve the relays
 /// of the other groups. That adds a local hop, and takes 4 ms or more off a link of 1 Gbit/s.
 const MAX_LEADER_BYTES: usize = 768 << 10;
+/// From this size on, a shard costs its recipient far more than a request for it.
+const MIN_DEFERRED_SHARD_BYTES: usize = 32 << 10;
 
 /// What a node needs in order to check a payload's shards.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -29,6 +31,23 @@ pub struct Manifest {
 pub struct RelayDuty {
     pub shard_index: u8,
     pub recipients: Vec<PublicKey>,
+}
+
+/// What the assignment of one block means for one node.
+#[derive(Default)]
+pub struct Roles {
+    /// The copies that the node sends as soon as it has their shard.
+    pub duties: Vec<RelayDuty>,
+    /// The copies of parity shards that it sends only to a recipient that requests one.
+    pub deferred_duties: Vec<RelayDuty>,
+    /// The parity shards that it may request, each with its relay, in the order of preference.
+    pub parity_sources: Vec<(u8, PublicKey)>,
+}
+
+impl From<Vec<RelayDuty>> for Roles {
+    fn from(duties: Vec<RelayDuty>) -> Self {
+        Self { duties, ..Self::default() }
+    }
 }
 
 pub(crate) fn count_copies<'a>(duties: impl IntoIterator<Item = &'a RelayDuty>) -> usize {
@@ -54,9 +73,53 @@ pub struct Assignment {
     pub duties: BTreeMap<PublicKey, Vec<RelayDuty>>,
     /// For each shard, the relays to which the leader sends it.
     first_relays: Vec<Vec<PublicKey>>,
+    layout: Layout,
 }
 
 impl Assignment {
+    /// Returns the roles of the node whose identities satisfy `is_own`. With `defers_parity`, a large
+    /// parity shard reaches only its relays without a request.
+    pub fn select_roles(&self, is_own: impl Fn(&PublicKey) -> bool, defers_parity: bool) -> Roles {
+        let Layout { data_count, shard_bytes, .. } = self.layout;
+        let is_deferrable = |shard_index: u8| {
+            defers_parity
+                && shard_bytes >= MIN_DEFERRED_SHARD_BYTES
+                && usize::from(shard_index) >= data_count
+        };
+        let duties = self
+            .duties
+            .iter()
+            .flat_map(|(relay, duties)| duties.iter().map(move |duty| (relay, duty)));
+        let relays =
+            BTreeSet::from_iter(duties.clone().map(|(relay, duty)| (duty.shard_index, relay)));
+        let (mut roles, mut sources, mut own_rank) = (Roles::default(), BTreeMap::new(), 0);
+        for (relay, &RelayDuty { shard_index, ref recipients }) in duties {
+            let is_deferred = |recipient: &PublicKey| {
+                is_deferrable(shard_index) && !relays.contains(&(shard_index, recipient))
+            };
+            if is_own(relay) {
+                let (deferred, immediate) = recipients.iter().partition(|key| is_deferred(key));
+                for (duties, recipients) in
+                    [(&mut roles.duties, immediate), (&mut roles.deferred_duties, deferred)]
+                {
+                    let duty = RelayDuty { shard_index, recipients };
+                    duties.extend((!duty.recipients.is_empty()).then_some(duty));
+                }
+            } else if is_deferrable(shard_index)
+                && let Some(rank) =
+                    recipients.iter().position(|key| is_own(key) && is_deferred(key))
+            {
+                sources.insert(shard_index, *relay);
+                own_rank = rank;
+            }
+        }
+        // The members of a group lack the same shards, so each prefers another relay.
+        roles.parity_sources.extend(sources);
+        let rotation = own_rank % roles.parity_sources.len().max(1);
+        roles.parity_sources.rotate_left(rotation);
+        roles
+    }
+
     /// Lists the relays that get a shard from `relay` instead of from the leader. There are none if
     /// `relay` refuses its duties, which also bounds the time that a leader can make this take.
     pub fn list_onward_relays(&self, relay: &PublicKey) -> Vec<PublicKey> {
@@ -85,8 +148,9 @@ pub fn plan_broadcast(
     near_index: Option<usize>,
 ) -> Broadcast {
     let payload_bytes = payload.len();
-    let Assignment { duties, first_relays } = assign_relays(payload_bytes, localities, near_index);
-    let shards = Layout::new(payload_bytes).encode_shards(payload);
+    let Assignment { duties, first_relays, layout } =
+        assign_relays(payload_bytes, localities, near_index);
+    let shards = layout.encode_shards(payload);
     let shard_hashes = shards.iter().map(|bytes| hash_shard(bytes)).collect();
     let shards =
         shards.into_iter().zip(0..).map(|(bytes, index)| Shard { block_hash, index, bytes });
@@ -175,5 +239,5 @@ pub fn assign_relays(
         }
         all_first_relays.push(first_relays);
     }
-    Assignment { duties, first_relays: all_first_relays }
+    Assignment { duties, first_relays: all_first_relays, layout }
 }

@@ -52,6 +52,7 @@ fn count_deliveries(
                     Event::PayloadAvailable { bytes, .. } => {
                         delivery_count += usize::from(bytes == payload)
                     }
+                    Event::Request { .. } => panic!("no parity shard is deferred"),
                 }
             }
         }

@@ -146,6 +146,11 @@ pub enum Message {
         plan_hash: Hash,
         epoch: Epoch,
     },
+    /// Asks the relay of a parity shard for the [`Message::Shard`] that it holds back.
+    ShardRequest {
+        block_hash: Hash,
+        shard_index: u8,
+    },
 }
 
 /// Returns what a leader signs for [`Message::SignedProposal`]. The header covers an inline payload.

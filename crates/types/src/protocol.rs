@@ -122,6 +122,8 @@ define_features! {
         BoundedPendingSet,
         /// Two programs keep a connection to a listed address in preference to one through another address.
         DirectConnections,
+        /// The relay of a large parity shard sends it to the rest of its group only on request.
+        DeferredParity,
     }
 }
 

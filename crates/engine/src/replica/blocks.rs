@@ -7,7 +7,7 @@ use handoff_crypto::Signature;
 use handoff_dissemination::{Event, decompress_payload};
 use handoff_epoch::predict_first_leader;
 use handoff_types::{
-    Barrier, Block, Channel, Domain, Hash, Height, Peer, PublicKey, SharedPayload, decode,
+    Barrier, Block, Channel, Domain, Feature, Hash, Height, Peer, PublicKey, SharedPayload, decode,
     get_encoded_size,
 };
 
@@ -79,10 +79,11 @@ impl Replica {
             }
             (Acceptance::Accepted(block_hash), Delivery::Shards { manifest, plan }) => {
                 let assignment = plan.assign_relays(&manifest, live.state.get_validators());
-                let mut duties = assignment.ok_or(ConsensusError::Routing)?.duties;
-                duties.retain(|relay, _| self.keyring.has_identity(relay));
-                let duties = duties.into_values().flatten().collect();
-                if !self.assembler.begin_assembly(block_hash, manifest, duties, now) {
+                let roles = assignment.ok_or(ConsensusError::Routing)?.select_roles(
+                    |identity| self.keyring.has_identity(identity),
+                    live.state.get_active_version().has_feature(Feature::DeferredParity),
+                );
+                if !self.assembler.begin_assembly(block_hash, manifest, roles, now) {
                     return Err(ConsensusError::PayloadHash);
                 }
                 self.apply_assembler_events(host);
@@ -193,6 +194,10 @@ impl Replica {
         while let Some(event) = self.assembler.pop_event() {
             match event {
                 Event::Relay { recipients, shard } => Message::Shard(shard).send(&recipients, host),
+                Event::Request { relay, block_hash, shard_index } => {
+                    tracing::trace!(%block_hash, shard_index, "requesting a parity shard");
+                    Message::ShardRequest { block_hash, shard_index }.send(&[relay], host)
+                }
                 Event::PayloadAvailable { block_hash, bytes } => {
                     // Only the leader can have made the shards inconsistent, and it will time out.
                     if self.add_compressed_payload(&block_hash, &bytes, host).is_err() {
@@ -266,6 +271,8 @@ impl Replica {
 
     /// Returns when to try again.
     pub(super) fn fetch_missing_blocks(&mut self, host: &mut dyn Host) -> Option<Duration> {
+        let parity_deadline = self.assembler.request_overdue_parity(host.get_time().monotonic);
+        self.apply_assembler_events(host);
         let context = FetchContext {
             epochs: &self.epochs,
             assembler: &self.assembler,
@@ -273,7 +280,9 @@ impl Replica {
             last_commit_at: self.progress.last_live_commit_at,
             may_link_be_full: self.streams.may_link_be_full(),
         };
-        self.block_fetcher.request_missing_blocks(context, &mut self.randomness, host)
+        let deadline =
+            self.block_fetcher.request_missing_blocks(context, &mut self.randomness, host);
+        deadline.into_iter().chain(parity_deadline).min()
     }
 
     /// A peer that gets no blocks learns this node's height, and turns to its synchronizer.

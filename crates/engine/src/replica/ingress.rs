@@ -113,6 +113,13 @@ impl Replica {
                 self.assembler.add_shard(identity, shard, now);
                 self.apply_assembler_events(host);
             }
+            // The relay plan limits the responses to one for each of its recipients.
+            Message::ShardRequest { block_hash, shard_index } => {
+                for identity in sender.peer.get_identities() {
+                    self.assembler.serve_request(identity, &block_hash, shard_index);
+                }
+                self.apply_assembler_events(host);
+            }
             Message::Consensus(message) => self.receive_consensus_message(sender, message, host)?,
             Message::FetchBlocks { .. }
             | Message::Probe { .. }

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use handoff_consensus::{Proposal, ProposalSlot, VoteGroup};
-use handoff_dissemination::{Broadcast, Localities, compress_payload, plan_broadcast};
+use handoff_dissemination::{
+    Broadcast, Localities, MAX_DATA_SHARDS, compress_payload, plan_broadcast,
+};
 use handoff_mempool::FlowTuning;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
@@ -21,8 +23,8 @@ use crate::{Delivery, Host, Message, RelayPlan, hash_proposal};
 
 /// The limit allows for what compression may add.
 const MAX_BLOCK_BYTES: usize = MAX_PAYLOAD_BYTES - (16 << 10);
-/// Odd and even rounds have different relays if a locality has twice this many.
-const RELAYS_PER_ROUND: usize = 12;
+/// The relays of the data shards send most of the bytes, so consecutive rounds have different ones.
+const MAX_RELAY_SET_COUNT: usize = 3;
 /// An aggregator sends an inline payload to its whole group, which then takes up to 12 ms.
 pub(super) const MAX_RELAYED_INLINE_BYTES: usize = 40 << 10;
 /// A larger payload for the gateways is compressed, which saves about a third of every copy.
@@ -322,10 +324,10 @@ fn order_relays(mut members: Vec<(PublicKey, bool)>, round: Round) -> Vec<Public
     {
         members.swap(first, last);
     }
-    if round.get_index() % 2 == 1
-        && members.get(2 * RELAYS_PER_ROUND - 1).is_some_and(|(_, can_relay)| *can_relay)
-    {
-        members[..2 * RELAYS_PER_ROUND].rotate_left(RELAYS_PER_ROUND);
+    let relay_count = members.iter().filter(|(_, can_relay)| *can_relay).count();
+    if let set_count @ 1.. = (relay_count / MAX_DATA_SHARDS).min(MAX_RELAY_SET_COUNT) {
+        let set_index = round.get_index() as usize % set_count;
+        members[..set_count * MAX_DATA_SHARDS].rotate_left(set_index * MAX_DATA_SHARDS);
     }
     members.into_iter().map(|(member, _)| member).collect()
 }

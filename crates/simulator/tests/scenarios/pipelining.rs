@@ -79,6 +79,56 @@ fn followers_that_get_no_shard_fetch_the_block() -> Outcome {
     simulation.finish().map(drop)
 }
 
+/// Commits full blocks while no relay passes on shard 0 if `has_silent_relay`. Returns the numbers of
+/// a large parity shard's copies beyond a relay's first, of requests for one, and of fetches.
+fn count_parity_packets(
+    version: ProtocolVersion,
+    has_silent_relay: bool,
+) -> Result<[usize; 3], Violation> {
+    let mut config = Config::new(9, vec![1; VALIDATOR_COUNT]);
+    (config.protocol_version, config.chain.epoch_duration_ms) = (version, LONG_EPOCH_MS);
+    // All nodes are in one locality, since a locality of two gets no parity.
+    config.max_latency = Duration::from_millis(1);
+    let mut simulation = Simulation::new(config)?;
+    simulation.run_until(TIMEOUT, |simulation| {
+        (0..VALIDATOR_COUNT).all(|node| is_current_in(simulation, node, 0))
+    })?;
+    simulation.run_for(SECOND)?;
+    let leader = simulation.find_leader().unwrap();
+    let mut relayed = BTreeSet::new();
+    let counts = filter_with_state(&mut simulation, move |counts: &mut [usize; 3], packet| {
+        match packet.content {
+            Content::Consensus(Message::Shard(shard))
+                if packet.sender != leader && shard.bytes.len() >= 32 << 10 =>
+            {
+                let is_first_copy = relayed.insert((shard.block_hash, shard.index, packet.sender));
+                counts[0] += usize::from(shard.index >= 8 && !is_first_copy);
+                return drop_if(has_silent_relay && shard.index == 0);
+            }
+            Content::Consensus(Message::ShardRequest { .. }) => counts[1] += 1,
+            Content::Consensus(Message::FetchBlocks { .. }) => counts[2] += 1,
+            _ => {}
+        }
+        Verdict::Deliver
+    });
+    commit_transfers(&mut simulation, leader, 16_000)?;
+    let counts = counts.take();
+    simulation.finish().map(|_| counts)
+}
+
+#[test]
+fn large_parity_shards_travel_only_on_request_from_version_7() -> Outcome {
+    for (version, expected) in
+        [(ProtocolVersion::V6, [true, false, false]), (ProtocolVersion::V7, [false, false, false])]
+    {
+        let counts = count_parity_packets(version, false)?;
+        assert_eq!(counts.map(|count| count > 0), expected, "version {version}: {counts:?}");
+    }
+    let [_, request_count, fetch_count] = count_parity_packets(ProtocolVersion::V7, true)?;
+    assert_eq!((request_count > 0, fetch_count), (true, 0));
+    Ok(())
+}
+
 #[test]
 fn transfers_in_the_shards_of_a_failed_leader_commit_under_the_next() -> Outcome {
     let mut simulation = start_distant_network(4, LONG_EPOCH_MS)?;
