@@ -46,7 +46,9 @@ pub use last_entry::{is_block_of_entry, read_last_entry};
 pub use message::{Delivery, MAX_REPLICA_MESSAGE_BYTES, Message, hash_proposal};
 pub use open::{open_engine, read_chain, read_lineage, read_states, suspend_voting};
 pub use overflow::{MAX_BACKLOG_BYTES, OverflowPolicy, QueuedInput};
-pub use payload::StreamGauges;
+pub use payload::{
+    ConsensusView, PayloadEvent, ReplicaEvent, ReplicaUpdate, StreamGauges, StreamTargets,
+};
 pub use relay_plan::RelayPlan;
 pub use replica::Failover;
 pub use snapshot_loader::{LoadedSnapshot, load_snapshot};
