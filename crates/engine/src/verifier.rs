@@ -1,14 +1,15 @@
 //! The actor that verifies signatures for the replica and the payload actor, so that a peer cannot
 //! occupy their threads.
 //!
-//! The replica's jobs come first, since votes wait for them. The payload actor's waiting jobs are
-//! then verified together, since a larger batch costs less for each signature.
+//! The replica's jobs come first, since votes wait for them. A job of the payload actor is one
+//! batch of signatures, whatever its streams.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_epoch::{CommandError, verify_command};
-use handoff_mempool::{Batch, FlowTuning};
+use handoff_mempool::Batch;
 use handoff_types::limits::{
     MAX_BARRIERS_PER_BLOCK, MAX_KEY_PROOFS_PER_BLOCK, MAX_PAYLOAD_BYTES,
     MAX_STAKE_CHANGES_PER_BLOCK,
@@ -20,9 +21,6 @@ use handoff_types::{
 };
 
 use crate::{Actor, EngineError, Host, PayloadInput, ReplicaInput, VerifierInput};
-
-/// The other half of the jobs keep the verifier busy while the payload actor replaces these.
-const MAX_MERGED_JOB_COUNT: usize = FlowTuning::DEFAULT.max_job_count / 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum PayloadError {
@@ -60,8 +58,6 @@ pub enum VerificationResult {
 }
 
 pub struct VerifiedBatches {
-    /// The number of jobs that this result completes.
-    pub job_count: usize,
     pub valid: Vec<Batch<VerifiedTransaction>>,
     /// The peer that sent each of the other batches.
     pub invalid: Vec<(PublicKey, TransactionError)>,
@@ -69,14 +65,14 @@ pub struct VerifiedBatches {
 
 pub(crate) struct Verifier {
     transactions: TransactionVerifier,
-    batch_jobs: Vec<Vec<Batch<HashedTransaction>>>,
+    batch_jobs: VecDeque<Vec<Batch<HashedTransaction>>>,
 }
 
 impl Verifier {
     pub fn new(domain: SigningDomain, thread_count: usize, randomness: Randomness) -> Self {
         Self {
             transactions: TransactionVerifier::new(domain, thread_count, randomness),
-            batch_jobs: Vec::new(),
+            batch_jobs: VecDeque::new(),
         }
     }
 
@@ -98,9 +94,7 @@ impl Verifier {
         }
     }
 
-    fn verify_batches(&mut self) -> VerifiedBatches {
-        let job_count = self.batch_jobs.len().min(MAX_MERGED_JOB_COUNT);
-        let mut batches: Vec<_> = self.batch_jobs.drain(..job_count).flatten().collect();
+    fn verify_batches(&mut self, mut batches: Vec<Batch<HashedTransaction>>) -> VerifiedBatches {
         let groups = batches.iter_mut().map(|batch| std::mem::take(&mut batch.transactions));
         let results = self.transactions.verify_groups(groups.collect());
         let (mut valid, mut invalid) = (Vec::new(), Vec::new());
@@ -110,7 +104,7 @@ impl Verifier {
                 Err(error) => invalid.push((lane_id.0.peer, error)),
             }
         }
-        VerifiedBatches { job_count, valid, invalid }
+        VerifiedBatches { valid, invalid }
     }
 
     fn verify_payload(
@@ -160,7 +154,7 @@ impl Actor for Verifier {
     ) -> Result<(), EngineError> {
         match input {
             VerifierInput::Verify(job) => host.post(ReplicaInput::Verified(self.run_job(job))),
-            VerifierInput::VerifyBatches(batches) => self.batch_jobs.push(batches),
+            VerifierInput::VerifyBatches(batches) => self.batch_jobs.push_back(batches),
             VerifierInput::RecordSignatures(signatures) => {
                 self.transactions.record_signatures(signatures)
             }
@@ -169,8 +163,8 @@ impl Actor for Verifier {
     }
 
     fn poll(&mut self, host: &mut dyn Host) -> Result<Option<Duration>, EngineError> {
-        if !self.batch_jobs.is_empty() {
-            host.post(PayloadInput::Verified(self.verify_batches()));
+        if let Some(batches) = self.batch_jobs.pop_front() {
+            host.post(PayloadInput::Verified(self.verify_batches(batches)));
         }
         Ok((!self.batch_jobs.is_empty()).then(|| host.get_time().monotonic))
     }

@@ -36,11 +36,15 @@ pub struct FlowTuning {
     /// The number of an unstaked peer's items that are verified before any has proved valid. It
     /// bounds the work that a new identity can waste.
     pub initial_unstaked_allowance: usize,
-    /// A verification job of this many items takes about 3 ms.
+    /// The most items of one stream in a message, and in a turn of a verification job.
     pub max_job_length: usize,
-    /// The verifier takes half of them at a time. The others keep it busy while the payload actor
-    /// builds a full block.
+    /// The most items of a verification job, which then takes about 15 ms. The lanes share it equally.
+    pub max_job_slot_count: usize,
+    /// The second job keeps the verifier busy while the payload actor builds a full block.
     pub max_job_count: usize,
+    /// Under load, a proposer collects a job for this long. A signature costs twice as much in one
+    /// gateway's message as in a block.
+    pub loaded_job_interval: Duration,
     /// A payload goes inside its proposal while the leader sends at most this many bytes in all,
     /// which takes 4 ms at 1 Gbit/s.
     pub max_inline_bytes: usize,
@@ -113,7 +117,9 @@ impl FlowTuning {
         max_unstaked_lane_count: 4096,
         initial_unstaked_allowance: 64,
         max_job_length: 512,
-        max_job_count: 24,
+        max_job_slot_count: 6144,
+        max_job_count: 2,
+        loaded_job_interval: Duration::from_millis(25),
         max_inline_bytes: 512 << 10,
         max_compressed_bytes: 768 << 10,
         max_replicated_bytes: usize::MAX,
@@ -165,6 +171,7 @@ impl FlowTuning {
         assert!(self.total_credit_bytes >= self.min_block_bytes);
         assert!(self.total_credit_bytes <= self.max_lane_bytes);
         assert!(MAX_STAKE_CHANGES_PER_BLOCK.is_multiple_of(MAX_KEY_PROOFS_PER_BLOCK));
+        assert!(self.max_job_length <= self.max_job_slot_count);
         assert!(2 * self.max_lane_bytes <= self.max_queue_bytes);
         assert!(self.unstaked_share_divisor >= 2 && self.initial_unstaked_allowance > 0);
         assert!(

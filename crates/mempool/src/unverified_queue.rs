@@ -109,8 +109,10 @@ impl UnverifiedQueue {
         now: Duration,
         mut remove_needless: impl FnMut(&mut Batch<HashedTransaction>),
     ) -> Vec<Batch<HashedTransaction>> {
-        let (mut batches, mut free_count) = (Vec::new(), self.tuning.max_job_length);
-        let turn_length = free_count.div_ceil(self.queue.count_lanes().max(1));
+        let (mut batches, mut free_count) = (Vec::new(), self.tuning.max_job_slot_count);
+        // If the job can take all items, no lane waits for another's turn, and the batches stay whole.
+        let sharing_count = if self.count_items() > free_count { self.queue.count_lanes() } else { 1 };
+        let turn_length = free_count.div_ceil(sharing_count).min(self.tuning.max_job_length);
         self.queue.serve_lanes(|lane_id @ (route, class), lane| {
             let mut unlimited = usize::MAX;
             let allowance = match route.is_staked {

@@ -46,8 +46,9 @@ pub(crate) struct PayloadActor {
     /// What it was last told by [`PayloadEvent::Barrier`].
     reported_barrier: Option<OwnBarrier>,
     next_job_at: Duration,
-    /// When the replica will request the next payload, if it keeps its pace.
-    next_payload_at: Duration,
+    /// Shortly before the replica will request the next payload, if it keeps its pace.
+    collection_ends_at: Duration,
+    payload_requested_at: Duration,
     last_request_at: Option<Duration>,
     job_count: usize,
     receipts: receipts::Receipts,
@@ -115,7 +116,8 @@ impl PayloadActor {
             reported_overdue_term: None,
             reported_barrier: None,
             next_job_at: Duration::ZERO,
-            next_payload_at: Duration::ZERO,
+            collection_ends_at: Duration::ZERO,
+            payload_requested_at: Duration::ZERO,
             last_request_at: None,
             job_count: 0,
             receipts: Default::default(),
@@ -198,7 +200,7 @@ impl PayloadActor {
                 command.send_to(&self.view.targets.proposers, host);
             }
             ReplicaEvent::PayloadRequested { max_bytes } => {
-                self.next_payload_at = now.monotonic + self.view.bound.block_interval;
+                self.record_payload_request(now.monotonic);
                 let built = self.build_payload(max_bytes, now);
                 host.post(ReplicaInput::Payload(PayloadEvent::Built(built)));
             }
@@ -247,7 +249,7 @@ impl PayloadActor {
         self.is_reported_available = self.mempool.has_payload();
         let (queued_count, job_count) = (self.mempool.count_queued(), self.job_count);
         tracing::trace!(bytes = payload.get_size(), queued_count, job_count, "built a payload");
-        let verification_delay = self.mempool.unverified_queue.take_delay();
+        let verification_delay = self.take_verification_delay();
         BuiltPayload {
             payload,
             compressed,

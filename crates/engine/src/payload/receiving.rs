@@ -63,13 +63,33 @@ impl PayloadActor {
         Route { peer, is_staked: true, origin, purpose: Purpose::Propose }
     }
 
+    /// Returns the time between the jobs of a node that is no gateway.
+    fn get_job_interval(&self) -> Duration {
+        let tuning = &self.mempool.tuning;
+        if self.view.is_loaded { tuning.loaded_job_interval } else { 2 * tuning.gateway_interval }
+    }
+
+    /// Returns how long the streams wait for the verifier, beyond the collection of a job.
+    pub(super) fn take_verification_delay(&mut self) -> Duration {
+        self.mempool.unverified_queue.take_delay().saturating_sub(self.get_job_interval())
+    }
+
+    /// Expects the next request for a payload one block interval after this one. Under load, the blocks
+    /// are further apart, so it expects the previous gap again.
+    pub(super) fn record_payload_request(&mut self, now: Duration) {
+        let gap = now - std::mem::replace(&mut self.payload_requested_at, now);
+        let interval = self.view.bound.block_interval;
+        let interval = if self.view.is_loaded { interval.max(gap) } else { interval };
+        self.collection_ends_at = now + interval.saturating_sub(self.mempool.tuning.gateway_interval);
+    }
+
     /// Returns the time of the job after one at `now`. The gateways of a group take turns by their wall
     /// clocks. Clocks that disagree only move the turns closer together.
     fn plan_next_job(&self, now: Time) -> Duration {
         let tuning = &self.mempool.tuning;
         let Some(GatewayTurn { rank, gateway_count, group_count }) = self.view.find_gateway_turn()
         else {
-            return now.monotonic + 2 * tuning.gateway_interval;
+            return now.monotonic + self.get_job_interval();
         };
         let factor = (group_count as f64 / tuning.gateway_group_count as f64).max(1.0);
         let turn_ms = (tuning.gateway_interval.mul_f64(factor).as_millis() as u64).max(1);
@@ -81,13 +101,9 @@ impl PayloadActor {
     /// Returns when the next job is due. A node collects a batch first, since a job of a few signatures
     /// costs several times as much for each. A leader stops collecting shortly before its next payload.
     fn get_job_time(&self) -> Duration {
-        match (self.view.is_leading && self.job_count == 0, self.view.is_loaded) {
-            (false, _) => self.next_job_at,
-            (true, true) => Duration::ZERO,
-            (true, false) => {
-                let margin = self.mempool.tuning.gateway_interval;
-                self.next_job_at.min(self.next_payload_at.saturating_sub(margin))
-            }
+        match self.view.is_leading && self.job_count == 0 {
+            true => self.next_job_at.min(self.collection_ends_at),
+            false => self.next_job_at,
         }
     }
 
@@ -108,6 +124,10 @@ impl PayloadActor {
                 break;
             }
             self.next_job_at = self.plan_next_job(now);
+            // If that payload is late, small jobs would take the time that a loaded leader lacks.
+            if self.view.is_loaded && now.monotonic >= self.collection_ends_at {
+                self.collection_ends_at = Duration::MAX;
+            }
             self.job_count += 1;
             host.post(VerifierInput::VerifyBatches(batches));
         }
@@ -116,11 +136,11 @@ impl PayloadActor {
 
     pub(super) fn receive_verified(
         &mut self,
-        VerifiedBatches { job_count, valid, invalid }: VerifiedBatches,
+        VerifiedBatches { valid, invalid }: VerifiedBatches,
         host: &mut dyn Host,
     ) {
         let (now, mut segments) = (self.get_time(host), BTreeMap::<PublicKey, Segment>::new());
-        self.job_count -= job_count;
+        self.job_count -= 1;
         for (peer, error) in invalid {
             let sender = Sender::new(Peer::new([peer]), self.chain.get_view());
             self.penalties.penalize_peer(&sender, &error, now.monotonic);
@@ -141,7 +161,7 @@ impl PayloadActor {
             }
             item_count += items.iter().map(|(_, item)| item.count_job_slots()).sum::<usize>();
             segments.entry(origin).or_default().extend(items);
-            // Two jobs of the largest transactions are within the size limit of a message.
+            // Two batches of the largest transactions are within the size limit of a message.
             if item_count >= self.mempool.tuning.max_job_length {
                 item_count = 0;
                 self.relay_segments(std::mem::take(&mut segments), host);
