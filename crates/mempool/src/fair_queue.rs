@@ -80,6 +80,12 @@ impl<T: AsRef<Transaction>> FairQueue<T> {
         self.lanes.len()
     }
 
+    /// Returns a lane's share of a payload with `free_bytes`. A long turn reads memory sequentially, and a
+    /// round of all lanes still takes only half of the payload, or the smallest block.
+    pub fn compute_turn_bytes(&self, free_bytes: usize) -> usize {
+        self.tuning.min_block_bytes.max(free_bytes / 2).div_ceil(self.count_lanes().max(1))
+    }
+
     /// Appends `batch` to its lane, and drops the items beyond `capacity`.
     pub fn push_batch(&mut self, batch: Batch<T>, capacity: Capacity, now: Duration) {
         if batch.barriers.is_empty() && batch.transactions.is_empty() {

@@ -109,6 +109,26 @@ impl<T: AsRef<Transaction>> Lane<T> {
         Some(item)
     }
 
+    /// Moves up to `max_count` items of the first batch to the ends of the lists. An empty list takes
+    /// over the allocation of a whole batch.
+    pub fn move_front(&mut self, max_count: usize, barriers: &mut Vec<Barrier>, transactions: &mut Vec<T>) {
+        let Some(chunk) = self.chunks.front_mut() else { return };
+        let barrier_count = chunk.barriers.len().min(max_count);
+        let count = chunk.transactions.len().min(max_count - barrier_count);
+        let weights = chunk.transactions.range(..count).map(|other| self.weights.weigh_transaction(other.as_ref()));
+        self.bytes -= barrier_count * BARRIER_WEIGHT + weights.sum::<usize>();
+        self.item_count -= barrier_count + count;
+        barriers.extend(chunk.barriers.drain(..barrier_count));
+        if transactions.is_empty() && count == chunk.transactions.len() {
+            *transactions = std::mem::take(&mut chunk.transactions).into();
+        } else {
+            transactions.extend(chunk.transactions.drain(..count));
+        }
+        if chunk.count_items() == 0 {
+            self.chunks.pop_front();
+        }
+    }
+
     /// `predicate` gets the results of [`Lane::get_front`].
     #[inline]
     pub fn pop_if(

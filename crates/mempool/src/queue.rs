@@ -132,7 +132,7 @@ impl ProposalQueue {
                 _ => (&mut self.others, usize::MAX),
             };
             let reserved_bytes = std::mem::take(&mut reserved_bytes);
-            let turn_bytes = self.tuning.min_block_bytes.div_ceil(queue.count_lanes().max(1));
+            let turn_bytes = queue.compute_turn_bytes(free_bytes.saturating_sub(reserved_bytes));
             queue.serve_lanes(|_, lane| {
                 let (mut used_bytes, mut has_capacity) = (0, true);
                 let mut lookahead = Lookahead::default();

@@ -95,7 +95,14 @@ impl Mempool {
                 _ => !proposed.contains(&id),
             };
             barriers.retain(|barrier| is_needed((*barrier).into()));
-            transactions.retain(|transaction| is_needed(transaction.get_id().into()));
+            // A block takes the front of a stream, so a batch with neither end in one has almost never
+            // another item there. The look-up after the verification finds those.
+            let is_new = |hashed: &HashedTransaction| is_needed(hashed.get_id().into());
+            if route.purpose != Purpose::Propose
+                || !transactions.first().into_iter().chain(transactions.last()).all(is_new)
+            {
+                transactions.retain(is_new);
+            }
             // With a fee, filling a payload checks each transaction against the state. A second check
             // would cost as much again, and a validator has just made one. Any other action may be of a
             // later version, which no block of this epoch may contain.

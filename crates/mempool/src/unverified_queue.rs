@@ -110,9 +110,8 @@ impl UnverifiedQueue {
         mut remove_needless: impl FnMut(&mut Batch<HashedTransaction>),
     ) -> Vec<Batch<HashedTransaction>> {
         let (mut batches, mut free_count) = (Vec::new(), self.tuning.max_job_slot_count);
-        // If the job can take all items, no lane waits for another's turn, and the batches stay whole.
-        let sharing_count = if self.count_items() > free_count { self.queue.count_lanes() } else { 1 };
-        let turn_length = free_count.div_ceil(sharing_count).min(self.tuning.max_job_length);
+        let shared_length = free_count.div_ceil(self.queue.count_lanes().max(1));
+        let has_backlog = self.count_items() > free_count;
         self.queue.serve_lanes(|lane_id @ (route, class), lane| {
             let mut unlimited = usize::MAX;
             let allowance = match route.is_staked {
@@ -120,23 +119,27 @@ impl UnverifiedQueue {
                 false => (self.allowances.entry(route.peer))
                     .or_insert(self.tuning.initial_unstaked_allowance),
             };
-            let length = turn_length.min(free_count).min(*allowance).min(lane.count_items());
-            let (mut barriers, mut raw_transactions) = (Vec::new(), Vec::with_capacity(length));
+            // If the job can take all items, no lane waits for another's turn, so batches stay whole.
+            let share = if has_backlog || class == Class::Large { shared_length } else { free_count };
+            let length = share.min(self.tuning.max_job_length).min(free_count).min(*allowance);
+            let length = length.min(lane.count_items());
+            let (mut barriers, mut raw_transactions) = (Vec::new(), Vec::new());
             // The slots that large items take beyond one each.
             let mut extra_count = 0;
             let mut last_arrived_at = None;
-            while barriers.len() + raw_transactions.len() + extra_count < length
-                && let Some((_, arrived_at)) = lane.get_front()
-                && let Some(item) = lane.pop_front()
+            while let item_count = barriers.len() + raw_transactions.len() + extra_count
+                && item_count < length
+                && let Some((item, arrived_at)) = lane.get_front()
             {
-                if class == Class::Large {
-                    extra_count += item.count_job_slots() - 1;
-                }
                 last_arrived_at = Some(arrived_at);
-                match item {
-                    Item::Barrier(barrier) => barriers.push(barrier),
-                    Item::Transaction(transaction) => raw_transactions.push(transaction),
-                }
+                let max_count = match item {
+                    Item::Transaction(_) if class == Class::Large => {
+                        extra_count += item.count_job_slots() - 1;
+                        1
+                    }
+                    _ => length - item_count,
+                };
+                lane.move_front(max_count, &mut barriers, &mut raw_transactions);
             }
             if let Some(arrived_at) =
                 last_arrived_at.filter(|_| route.is_staked && class == Class::Transfer)
