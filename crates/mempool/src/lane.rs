@@ -111,11 +111,19 @@ impl<T: AsRef<Transaction>> Lane<T> {
 
     /// Moves up to `max_count` items of the first batch to the ends of the lists. An empty list takes
     /// over the allocation of a whole batch.
-    pub fn move_front(&mut self, max_count: usize, barriers: &mut Vec<Barrier>, transactions: &mut Vec<T>) {
+    pub fn move_front(
+        &mut self,
+        max_count: usize,
+        barriers: &mut Vec<Barrier>,
+        transactions: &mut Vec<T>,
+    ) {
         let Some(chunk) = self.chunks.front_mut() else { return };
         let barrier_count = chunk.barriers.len().min(max_count);
         let count = chunk.transactions.len().min(max_count - barrier_count);
-        let weights = chunk.transactions.range(..count).map(|other| self.weights.weigh_transaction(other.as_ref()));
+        let weights = chunk
+            .transactions
+            .range(..count)
+            .map(|other| self.weights.weigh_transaction(other.as_ref()));
         self.bytes -= barrier_count * BARRIER_WEIGHT + weights.sum::<usize>();
         self.item_count -= barrier_count + count;
         barriers.extend(chunk.barriers.drain(..barrier_count));

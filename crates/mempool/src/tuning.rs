@@ -68,6 +68,8 @@ pub struct FlowTuning {
     /// The gateways of a group send their batches in turn, this far apart, which adds half of it on
     /// average. A proposer gets a batch from each group in this time.
     pub gateway_interval: Duration,
+    /// The same under load, when blocks are up to three times as far apart and a leader lacks CPU time.
+    pub loaded_gateway_interval: Duration,
     /// More groups than this extend that time, so a proposer gets at most 600 batches a second. Their
     /// packets and wake-ups are the largest part of a leader's load.
     pub gateway_group_count: usize,
@@ -129,6 +131,7 @@ impl FlowTuning {
         batch_delay_per_item: Duration::from_micros(100),
         max_batch_delay: Duration::from_millis(15),
         gateway_interval: Duration::from_millis(5),
+        loaded_gateway_interval: Duration::from_millis(10),
         gateway_group_count: 3,
         max_redundant_bytes_per_second: 3e6,
         max_backlog_allowance: Duration::from_millis(1500),

@@ -120,7 +120,8 @@ impl UnverifiedQueue {
                     .or_insert(self.tuning.initial_unstaked_allowance),
             };
             // If the job can take all items, no lane waits for another's turn, so batches stay whole.
-            let share = if has_backlog || class == Class::Large { shared_length } else { free_count };
+            let share =
+                if has_backlog || class == Class::Large { shared_length } else { free_count };
             let length = share.min(self.tuning.max_job_length).min(free_count).min(*allowance);
             let length = length.min(lane.count_items());
             let (mut barriers, mut raw_transactions) = (Vec::new(), Vec::new());

@@ -25,6 +25,21 @@ pub(super) fn compute_interval(condition: &NetworkCondition, block_bytes: usize)
     interval.max((2 * condition.get_queue_delay()).min(max_interval))
 }
 
+/// Returns the time from a nearly full block to the next. Its `payload_bytes` have arrived within `gap`,
+/// and at that rate the next block is three quarters full. Only a full block leaves a backlog.
+fn compute_large_block_interval(
+    condition: &NetworkCondition,
+    payload_bytes: usize,
+    gap: Duration,
+) -> Duration {
+    let min_interval = condition.tuning.block_interval;
+    if payload_bytes > MAX_PAYLOAD_BYTES / 16 * 15 {
+        return min_interval;
+    }
+    let interval = gap.mul_f64((MAX_PAYLOAD_BYTES * 3 / 4) as f64 / payload_bytes as f64);
+    interval.min(compute_interval(condition, payload_bytes)).max(min_interval)
+}
+
 /// A late proposal counts against its leader with at most this, so one stall replaces no leader.
 pub(super) fn get_pace_margin(condition: &NetworkCondition) -> Duration {
     condition.tuning.stage_margin.max(4 * condition.tuning.block_interval)
@@ -46,6 +61,8 @@ pub(crate) struct Pacer {
     /// With this many undecided blocks, the next one waits until `overdue_at`.
     window: usize,
     overdue_at: Duration,
+    /// When the last block that was not empty was proposed.
+    last_payload_at: Duration,
 }
 
 impl Pacer {
@@ -74,7 +91,8 @@ impl Pacer {
         // they are nearly full, fewer of them would only carry less.
         let interval = if payload_bytes > MAX_PAYLOAD_BYTES * 2 / 3 {
             self.window = tuning.leader_window.block_count;
-            tuning.block_interval
+            let gap = now.saturating_sub(self.last_payload_at);
+            compute_large_block_interval(condition, payload_bytes, gap)
         } else {
             // A small block among large ones precedes a late payload or a backlog.
             let interval = compute_interval(condition, condition.block_bytes.min(payload_bytes));
@@ -82,6 +100,9 @@ impl Pacer {
             self.window = (span.div_duration_f64(interval) as usize).saturating_add(1);
             interval
         };
+        if payload_bytes > 0 {
+            self.last_payload_at = now;
+        }
         // Lateness of up to half an interval does not accumulate.
         let is_on_schedule = (self.busy_at..self.busy_at + interval / 2).contains(&now);
         self.busy_at = if is_on_schedule { self.busy_at } else { now } + interval;
@@ -93,5 +114,33 @@ impl Pacer {
         let allowance = 2 * condition.get_wake_delay()
             + compute_transfer_time(payload_bytes.max(condition.block_bytes));
         self.get_due_times(undecided_count)[1] - now + allowance
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use handoff_types::Parameters;
+
+    use super::*;
+    use crate::TuningProfile;
+
+    #[test]
+    fn a_steady_load_gets_evenly_spaced_blocks_and_a_backlog_the_shortest_interval() {
+        let tuning = TuningProfile::new(&Parameters::default(), 150, false);
+        let condition = NetworkCondition::new(tuning);
+        for (transfers_per_ms, expected_ms) in [(120, 75), (155, 61), (250, 38), (600, 25)] {
+            let (mut pacer, mut condition) = (Pacer::default(), condition.clone());
+            let (mut now, mut gaps_ms) = (Duration::from_secs(1), vec![75]);
+            for index in 0..20 {
+                let payload_bytes =
+                    (gaps_ms[index] * transfers_per_ms * 165).min(MAX_PAYLOAD_BYTES);
+                condition.block_bytes = payload_bytes;
+                pacer.plan_next_block(&condition, payload_bytes, (1, Duration::ZERO), now);
+                gaps_ms.push((pacer.busy_at - now).as_millis() as usize);
+                now = pacer.busy_at;
+            }
+            let is_expected = |gap_ms: &usize| gap_ms.abs_diff(expected_ms) <= 1;
+            assert!(gaps_ms[10..].iter().all(is_expected), "{transfers_per_ms}: {gaps_ms:?}");
+        }
     }
 }

@@ -80,7 +80,8 @@ impl PayloadActor {
         let gap = now - std::mem::replace(&mut self.payload_requested_at, now);
         let interval = self.view.bound.block_interval;
         let interval = if self.view.is_loaded { interval.max(gap) } else { interval };
-        self.collection_ends_at = now + interval.saturating_sub(self.mempool.tuning.gateway_interval);
+        self.collection_ends_at =
+            now + interval.saturating_sub(self.mempool.tuning.gateway_interval);
     }
 
     /// Returns the time of the job after one at `now`. The gateways of a group take turns by their wall
@@ -92,7 +93,12 @@ impl PayloadActor {
             return now.monotonic + self.get_job_interval();
         };
         let factor = (group_count as f64 / tuning.gateway_group_count as f64).max(1.0);
-        let turn_ms = (tuning.gateway_interval.mul_f64(factor).as_millis() as u64).max(1);
+        let interval = if self.view.is_loaded {
+            tuning.loaded_gateway_interval
+        } else {
+            tuning.gateway_interval
+        };
+        let turn_ms = (interval.mul_f64(factor).as_millis() as u64).max(1);
         let period_ms = turn_ms * gateway_count as u64;
         let elapsed_ms = (now.wall_ms % period_ms + period_ms - turn_ms * rank as u64) % period_ms;
         now.monotonic + Duration::from_millis(period_ms - elapsed_ms)

@@ -7,3 +7,4 @@ mod slow_state_roots;
 mod snapshots;
 mod stored_log;
 mod unknown_messages;
+mod verification_jobs;

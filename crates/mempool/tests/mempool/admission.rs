@@ -206,7 +206,7 @@ fn a_flood_from_unstaked_peers_wastes_little_verification_and_leaves_a_validator
 #[test]
 fn only_a_backlog_of_validators_counts_as_a_delay_of_the_verification() {
     let transfer = sign_transfers(1, 0..1).remove(0).into_transaction();
-    let (now, job_length) = (Duration::from_secs(1), TUNING.max_job_length);
+    let (now, job_length) = (Duration::from_secs(1), TUNING.max_job_slot_count);
     for (is_staked, count, expected) in [
         (true, job_length, Duration::ZERO),
         (true, 2 * job_length, now),
@@ -228,7 +228,7 @@ fn the_backlog_of_one_validator_is_no_delay_of_the_verification() {
     let (mut mempool, transfer) =
         (create_mempool(0), sign_transfers(1, 0..1).remove(0).into_transaction());
     let later = Conditions { now: Duration::from_secs(1), ..FUNDED };
-    for (peer, count, conditions) in [(1, 10_000, FUNDED), (2, 1, later), (3, 1, later)] {
+    for (peer, count, conditions) in [(1, 24_000, FUNDED), (2, 1, later), (3, 1, later)] {
         mempool.receive_segment(
             build_route(peer, true),
             vec![transfer.clone(); count].into(),

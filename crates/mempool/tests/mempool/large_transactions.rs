@@ -89,15 +89,19 @@ fn a_node_holds_a_bounded_weight_of_large_transactions_and_still_admits_transfer
 #[test]
 fn a_verification_job_and_an_inclusion_request_have_few_large_transactions() {
     for (purpose, expected_count) in
-        [(Purpose::Propose, 8), (Purpose::Adopt, TUNING.inclusion_request_length)]
+        [(Purpose::Propose, 96), (Purpose::Adopt, TUNING.inclusion_request_length)]
     {
         let mut mempool = create_mempool(100);
-        let transactions = sign_application(1, 0..20, 0, 65_536).into_iter();
-        let segment =
+        let transactions = sign_application(1, 0..60, 0, 65_536).into_iter();
+        let segment: Segment =
             Vec::from_iter(transactions.map(VerifiedTransaction::into_transaction)).into();
-        mempool.receive_segment(Route { purpose, ..build_route(1, true) }, segment, FUNDED);
+        for peer in 1..=if purpose == Purpose::Propose { 2 } else { 1 } {
+            let route = Route { purpose, ..build_route(peer, true) };
+            mempool.receive_segment(route, segment.clone(), FUNDED);
+        }
         let job = mempool.take_verification_job(FUNDED);
         assert!(job.iter().all(|batch| batch.lane_id.1 == Class::Large));
+        assert!(job.iter().all(|batch| batch.transactions.len() <= 8));
         assert_eq!(job.iter().map(|batch| batch.transactions.len()).sum::<usize>(), expected_count);
     }
 }

@@ -4,6 +4,7 @@ mod admission;
 mod large_transactions;
 mod paid_blocks;
 mod stake_changes;
+mod turns;
 
 use std::ops::Range;
 use std::time::Duration;
