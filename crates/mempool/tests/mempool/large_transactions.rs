@@ -93,7 +93,7 @@ fn a_verification_job_and_an_inclusion_request_have_few_large_transactions() {
     {
         let mut mempool = create_mempool(100);
         let transactions = sign_application(1, 0..60, 0, 65_536).into_iter();
-        let segment: Segment =
+        let segment: handoff_mempool::Segment =
             Vec::from_iter(transactions.map(VerifiedTransaction::into_transaction)).into();
         for peer in 1..=if purpose == Purpose::Propose { 2 } else { 1 } {
             let route = Route { purpose, ..build_route(peer, true) };
