@@ -25,19 +25,16 @@ pub(super) fn compute_interval(condition: &NetworkCondition, block_bytes: usize)
     interval.max((2 * condition.get_queue_delay()).min(max_interval))
 }
 
-/// Returns the time from a nearly full block to the next. Its `payload_bytes` have arrived within `gap`,
-/// and at that rate the next block is three quarters full. Only a full block leaves a backlog.
-fn compute_large_block_interval(
-    condition: &NetworkCondition,
-    payload_bytes: usize,
-    gap: Duration,
-) -> Duration {
-    let min_interval = condition.tuning.block_interval;
+/// Shortens `interval` so that the next block is at most three quarters full, if transactions keep arriving
+/// at `payload_bytes` in each `gap`. Only a full block leaves a backlog.
+fn limit_interval(interval: Duration, payload_bytes: usize, gap: Duration) -> Duration {
     if payload_bytes > MAX_PAYLOAD_BYTES / 16 * 15 {
-        return min_interval;
+        Duration::ZERO
+    } else if payload_bytes > MAX_PAYLOAD_BYTES / 3 {
+        interval.min(gap.mul_f64((MAX_PAYLOAD_BYTES * 3 / 4) as f64 / payload_bytes as f64))
+    } else {
+        interval
     }
-    let interval = gap.mul_f64((MAX_PAYLOAD_BYTES * 3 / 4) as f64 / payload_bytes as f64);
-    interval.min(compute_interval(condition, payload_bytes)).max(min_interval)
 }
 
 /// A late proposal counts against its leader with at most this, so one stall replaces no leader.
@@ -87,18 +84,16 @@ impl Pacer {
         now: Duration,
     ) -> Duration {
         let tuning = &condition.tuning;
-        // A block's packets and pairings cost the same at any size, so large blocks move apart. Once
-        // they are nearly full, fewer of them would only carry less.
-        let interval = if payload_bytes > MAX_PAYLOAD_BYTES * 2 / 3 {
-            self.window = tuning.leader_window.block_count;
-            let gap = now.saturating_sub(self.last_payload_at);
-            compute_large_block_interval(condition, payload_bytes, gap)
+        // A block's packets and pairings cost the same at any size, so large blocks move apart. A small
+        // block among large ones precedes a late payload or a backlog.
+        let interval = compute_interval(condition, condition.block_bytes.min(payload_bytes));
+        let gap = now.saturating_sub(self.last_payload_at);
+        let interval = limit_interval(interval, payload_bytes, gap).max(tuning.block_interval);
+        self.window = if payload_bytes > MAX_PAYLOAD_BYTES * 2 / 3 {
+            tuning.leader_window.block_count
         } else {
-            // A small block among large ones precedes a late payload or a backlog.
-            let interval = compute_interval(condition, condition.block_bytes.min(payload_bytes));
             let span = 4 * condition.commit_round_trip + compute_transfer_time(payload_bytes);
-            self.window = (span.div_duration_f64(interval) as usize).saturating_add(1);
-            interval
+            (span.div_duration_f64(interval) as usize).saturating_add(1)
         };
         if payload_bytes > 0 {
             self.last_payload_at = now;

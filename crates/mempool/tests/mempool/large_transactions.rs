@@ -89,7 +89,7 @@ fn a_node_holds_a_bounded_weight_of_large_transactions_and_still_admits_transfer
 #[test]
 fn a_verification_job_and_an_inclusion_request_have_few_large_transactions() {
     for (purpose, expected_count) in
-        [(Purpose::Propose, 96), (Purpose::Adopt, TUNING.inclusion_request_length)]
+        [(Purpose::Propose, 95), (Purpose::Adopt, TUNING.inclusion_request_length)]
     {
         let mut mempool = create_mempool(100);
         let transactions = sign_application(1, 0..60, 0, 65_536).into_iter();
