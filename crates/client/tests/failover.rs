@@ -122,6 +122,24 @@ async fn an_overtaken_batch_is_hedged() {
     }
 }
 
+/// No request is acknowledged, so none is overtaken. The client's timeout precedes that of an attempt.
+#[tokio::test]
+async fn the_batch_of_a_lagging_node_is_hedged_before_it_is_overtaken() {
+    let (nodes, client) = start_nodes([Behavior::Hang; 2]).await;
+    nodes[1].height.send_replace(9);
+    let (client, batch) =
+        (client.with_timeout(Duration::from_millis(2900)), [0, 1].map(build_transaction));
+    let wait_for_hedge = async {
+        while nodes[1].get_submission_count() < 2 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        _ = join_all([(); 2].map(|()| client.submit_batch(&batch))) => panic!("no batch was hedged"),
+        () = wait_for_hedge => assert_eq!(nodes[0].get_submission_count(), 1),
+    }
+}
+
 #[tokio::test]
 async fn a_failing_node_is_tried_once_and_used_again_when_it_is_ready() {
     for failure in [Behavior::Refuse(ErrorCode::Stale), Behavior::Hang] {

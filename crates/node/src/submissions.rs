@@ -25,6 +25,9 @@ const MAX_WAITERS_PER_TRANSACTION: usize = 64;
 const MAX_UNDECIDED_COUNT: usize = 32_768;
 /// A refused client returns after this fraction of the backlog has left, so the queue never empties.
 const RETRY_DELAY_DIVISOR: u32 = 4;
+/// A queue is full once a transfer has waited this long for credit. A greater age shows a stall, and not
+/// how long the queue will take to drain.
+const MAX_DRAIN_DURATION: Duration = Duration::from_secs(1);
 
 /// What is known of one transaction of a request.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -170,8 +173,8 @@ pub(crate) struct Submissions {
 impl Submissions {
     /// The age of a queue's oldest item is also the time in which that queue drains.
     pub fn estimate_retry_delay(&self) -> Duration {
-        self.backlog_start.lock().map_or(Duration::ZERO, |start| start.elapsed())
-            / RETRY_DELAY_DIVISOR
+        let age = self.backlog_start.lock().map_or(Duration::ZERO, |start| start.elapsed());
+        age.min(MAX_DRAIN_DURATION) / RETRY_DELAY_DIVISOR
     }
 
     /// Counts the transactions that are undecided or pending.
@@ -377,6 +380,13 @@ mod tests {
         assert!(fixture.submissions.estimate_retry_delay() >= Duration::from_millis(2));
         fixture.submissions.resolve_ids(&[(ID, Resolution::Expired)], &fixture.metrics);
         assert_eq!(fixture.submissions.estimate_retry_delay(), Duration::ZERO);
+    }
+
+    #[test]
+    fn the_retry_delay_does_not_grow_with_a_stall() {
+        let fixture = Fixture::default();
+        *fixture.submissions.backlog_start.lock() = Some(Instant::now() - Duration::from_secs(12));
+        assert_eq!(fixture.submissions.estimate_retry_delay(), Duration::from_millis(250));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Batch submission with failover. A batch moves to another node after an error, or when its node has
 //! failed. It is costly to repeat, so it is hedged only once, within the budget, and only after a later
 //! request has been acknowledged. It has then probably committed, and the second node responds at once.
+//! A node that lags may not have forwarded it, so its batches are hedged without that wait.
 //!
 //! While a node acknowledges other requests, its slow or failed ones neither make it suspect nor are
 //! abandoned. Otherwise a backlog makes most nodes suspect, and the rest get all the load.
@@ -32,6 +33,8 @@ const TRANSACTIONS_PER_PERMIT: usize = 8;
 
 /// An open batch checks at this interval whether it needs a hedge.
 const HEDGE_POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// A node's batches are hedged once it has lagged at this many polls in a row. Most shorter lags end by themselves.
+const LAGGING_POLL_COUNT: usize = 4;
 
 /// The progress of one transaction of a batch.
 struct Slot<'a> {
@@ -240,15 +243,17 @@ impl Client {
                 && other.update_window(|window| window.has_spare_capacity(slots.len()))
                 && slots.iter().all(|slot| !contains_node(slot.refusals.get_failed_nodes(), other))
         };
-        let mut was_overdue = false;
+        let (mut was_overdue, mut lagging_count) = (false, 0);
         loop {
             tokio::time::sleep(HEDGE_POLL_INTERVAL).await;
             let State { pool, hedging, .. } = &mut *self.state.lock();
             let is_overdue =
                 hedging.is_batch_overdue(started_at, pool.is_slow(node), Instant::now());
             // After a stall all responses arrive together, so a request must stay overdue.
-            if std::mem::replace(&mut was_overdue, is_overdue)
-                && is_overdue
+            let stays_overdue = std::mem::replace(&mut was_overdue, is_overdue) && is_overdue;
+            lagging_count = if pool.is_lagging(node) { lagging_count + 1 } else { 0 };
+            if (stays_overdue || lagging_count >= LAGGING_POLL_COUNT)
+                && hedging.has_spare_budget()
                 && let Some(other) = pool.select_fast(is_candidate)
                 && hedging.acquire_budget(slots.len())
             {

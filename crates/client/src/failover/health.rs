@@ -2,7 +2,8 @@
 //!
 //! A node has *failed* while it is silent (see [`super::detector`]) or suspect. It becomes suspect by
 //! an error, or by not responding while other nodes do. A background task then probes `/health/ready`
-//! until that succeeds or the node leaves the pool.
+//! until that succeeds or the node leaves the pool. If no node is available, a suspect one gets one
+//! request in each [`TRIAL_INTERVAL`], so the backlog of an outage waits in order in the client.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
@@ -12,7 +13,7 @@ use handoff_api::Heartbeat;
 use handoff_types::Backoff;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::detector::{Liveness, SilenceDetector};
 use super::monitor::Monitor;
@@ -21,6 +22,8 @@ use super::window::SendWindow;
 use crate::NodeClient;
 
 const PROBE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(2));
+/// The time between two requests to a suspect node, which may admit transactions although it is not ready.
+const TRIAL_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node with an overtaken request is suspect only after this long without an acknowledgement.
 /// Suspicion moves all of its requests, and healthy nodes on a busy machine are late now and then.
@@ -30,6 +33,8 @@ const MIN_UNRESPONSIVE_DURATION: Duration = Duration::from_millis(200);
 struct Health {
     detector: SilenceDetector,
     is_suspect: bool,
+    /// While the node is suspect, it has no capacity before this time.
+    next_trial_at: Option<Instant>,
     last_acknowledgement_at: Option<Instant>,
     /// The start of the first request that was overtaken since the last acknowledgement.
     overtaken_since: Option<Instant>,
@@ -54,6 +59,8 @@ pub(super) struct Node {
     /// The flag is derived from `health`, so that a scan of the pool takes no locks.
     is_available: AtomicBool,
     failure: Notify,
+    /// Ends the backoff of the probes.
+    probe_request: Arc<Notify>,
     pub progress: Progress,
     /// Whether a selection has passed over the node for its progress, since the last stream ended.
     was_avoided: AtomicBool,
@@ -78,7 +85,7 @@ impl Drop for RequestGuard {
 
 impl Node {
     pub fn new(client: NodeClient, chain_height: Arc<AtomicU64>) -> Arc<Self> {
-        let (health, window, failure, progress, was_avoided) = Default::default();
+        let (health, window, failure, probe_request, progress, was_avoided) = Default::default();
         let is_available = true.into();
         Arc::new(Self {
             client,
@@ -86,6 +93,7 @@ impl Node {
             window,
             is_available,
             failure,
+            probe_request,
             progress,
             was_avoided,
             chain_height,
@@ -94,8 +102,12 @@ impl Node {
 
     fn update_health<T>(&self, update: impl FnOnce(&mut Health) -> T) -> T {
         let mut health = self.health.lock();
-        let had_failed = health.has_failed();
+        let (had_failed, was_suspect) = (health.has_failed(), health.is_suspect);
         let result = update(&mut health);
+        if was_suspect && !health.is_suspect {
+            health.next_trial_at = None;
+            self.window.lock().restart();
+        }
         self.is_available.store(health.is_live() && !health.is_suspect, Ordering::Relaxed);
         if health.has_failed() && !had_failed {
             self.failure.notify_waiters();
@@ -124,7 +136,15 @@ impl Node {
     }
 
     pub fn has_capacity(&self) -> bool {
-        self.window.lock().has_capacity()
+        let is_trial_due = || self.health.lock().next_trial_at <= Some(Instant::now());
+        (self.is_available() || is_trial_due()) && self.window.lock().has_capacity()
+    }
+
+    /// Has a suspect node probed at the shortest interval, because a submission waits for capacity.
+    pub fn request_probe(&self) {
+        if !self.is_available() {
+            self.probe_request.notify_one();
+        }
     }
 
     pub fn start_request(
@@ -133,6 +153,10 @@ impl Node {
         is_monitored: bool,
     ) -> RequestGuard {
         self.window.lock().start_request(transaction_count);
+        if !self.is_available() {
+            let health = &mut *self.health.lock();
+            health.next_trial_at = health.is_suspect.then(|| Instant::now() + TRIAL_INTERVAL);
+        }
         if is_monitored {
             self.start_monitor();
         }
@@ -213,7 +237,7 @@ impl Node {
 
     pub fn mark_suspect(self: &Arc<Self>) {
         if !self.update_health(|health| std::mem::replace(&mut health.is_suspect, true)) {
-            tokio::spawn(probe_until_ready(Arc::downgrade(self)));
+            tokio::spawn(probe_until_ready(Arc::downgrade(self), self.probe_request.clone()));
         }
     }
 
@@ -225,10 +249,11 @@ impl Node {
     }
 }
 
-async fn probe_until_ready(node: Weak<Node>) {
+async fn probe_until_ready(node: Weak<Node>, probe_request: Arc<Notify>) {
     let mut interval = PROBE_BACKOFF.first_delay;
     loop {
-        sleep(interval).await;
+        sleep(PROBE_BACKOFF.first_delay).await;
+        let _ = timeout(interval - PROBE_BACKOFF.first_delay, probe_request.notified()).await;
         let Some(node) = node.upgrade().filter(|node| node.health.lock().is_suspect) else {
             return;
         };

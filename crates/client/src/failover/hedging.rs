@@ -103,6 +103,12 @@ impl HedgePolicy {
         self.hedge_debt = self.hedge_debt.saturating_sub(acknowledged_count);
     }
 
+    /// Returns whether half of the budget is left. The hedges of batches leave the rest for the replacement
+    /// of a failed node, without which a request would wait for its timeout.
+    pub fn has_spare_budget(&self) -> bool {
+        2 * self.hedge_debt < MAX_HEDGE_BURST * ACKNOWLEDGEMENTS_PER_HEDGE
+    }
+
     pub fn acquire_budget(&mut self, transaction_count: usize) -> bool {
         let has_budget = self.hedge_debt < MAX_HEDGE_BURST * ACKNOWLEDGEMENTS_PER_HEDGE;
         if has_budget {

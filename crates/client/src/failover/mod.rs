@@ -2,7 +2,7 @@
 //!
 //! | The node | The client |
 //! | --- | --- |
-//! | Refuses the connection or responds with 5xx | Suspects it and retries at once on another node |
+//! | Refuses the connection or responds with 5xx | Suspects it and retries at once on another node (see [`health`]) |
 //! | Responds with 429 | Retries after a backoff, within the node's retry budget (see [`window`]) |
 //! | Fails, and is the last one left | Retries after an exponential backoff with jitter |
 //! | Stops its heartbeats | Sends all of its open attempts to a live node too (see [`detector`]) |

@@ -63,6 +63,14 @@ impl Pool {
         candidates.peek().is_none() || candidates.any(|node| node.has_capacity())
     }
 
+    pub fn has_available_node(&self) -> bool {
+        self.nodes.iter().any(|node| node.is_available())
+    }
+
+    pub fn request_probes(&self) {
+        self.nodes.iter().for_each(|node| node.request_probe());
+    }
+
     pub fn has_other_node(&self, excluded: &[Arc<Node>]) -> bool {
         self.nodes.iter().any(|node| !contains_node(excluded, node))
     }
@@ -91,8 +99,24 @@ impl Pool {
         node.progress.is_slow(self.nodes.iter().map(|other| &other.progress))
     }
 
-    /// Returns the next node that satisfies `predicate`, is available, has capacity and is not slow.
+    pub fn is_lagging(&self, node: &Node) -> bool {
+        node.progress.is_lagging(self.nodes.iter().map(|other| &other.progress))
+    }
+
+    /// Returns whichever of the next two results of [`Pool::select_next_fast`] has less in flight. A
+    /// leader serves the nodes in turn, so that one responds sooner under a backlog.
     pub fn select_fast(&mut self, predicate: impl Fn(&Arc<Node>) -> bool) -> Option<Arc<Node>> {
+        let count_in_flight =
+            |node: &Arc<Node>| node.update_window(|window| window.get_in_flight_count());
+        let first = self.select_next_fast(&predicate)?;
+        let first_index = self.next_index;
+        let second = (count_in_flight(&first) > 0).then(|| self.select_next_fast(&predicate));
+        self.next_index = first_index;
+        [first].into_iter().chain(second.flatten()).min_by_key(count_in_flight)
+    }
+
+    /// Returns the next node that satisfies `predicate`, is available, has capacity and is not slow.
+    fn select_next_fast(&mut self, predicate: impl Fn(&Arc<Node>) -> bool) -> Option<Arc<Node>> {
         (0..self.nodes.len()).find_map(|_| {
             self.next_index = (self.next_index + 1) % self.nodes.len();
             let node = &self.nodes[self.next_index];
@@ -163,5 +187,25 @@ impl Pool {
         // Scanning the candidates must not take their turns at first attempts.
         self.next_index = first_index;
         node.or_else(|| self.select_next(is_allowed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_with_a_long_queue_gets_nothing_until_the_others_have_as_much() {
+        // No request is sent to these URLs.
+        let create_client = |index| NodeClient::new(&format!("http://node{index}.invalid"));
+        let mut pool = Pool::new(&mut Randomness::from_seed(1));
+        pool.replace_nodes((0..4).flat_map(create_client).collect());
+        let busy_node = pool.nodes[0].clone();
+        let mut guards = vec![busy_node.start_request(1000, false)];
+        for _ in 0..27 {
+            let node = pool.select_any(&[]).expect("the pool has nodes");
+            assert!(!Arc::ptr_eq(&node, &busy_node), "after {} requests", guards.len());
+            guards.push(node.start_request(100, false));
+        }
     }
 }

@@ -99,12 +99,15 @@ impl Progress {
                 let times_us = nodes.clone().filter_map(|node| load_figure(&node.lateness_us));
                 has_majority(times_us.map(|time_us| 2 * time_us < limit_us))
             });
-        forwards_late
-            || is_irregular
-            || load_figure(&self.height).is_some_and(|height| {
-                let heights = nodes.filter_map(|node| load_figure(&node.earlier_height));
-                has_majority(heights.map(|earlier_height| earlier_height > height))
-            })
+        forwards_late || is_irregular || self.is_lagging(nodes)
+    }
+
+    /// Returns whether at least half of the `nodes` with heartbeats execute much sooner.
+    pub fn is_lagging<'a>(&self, nodes: impl Iterator<Item = &'a Self>) -> bool {
+        load_figure(&self.height).is_some_and(|height| {
+            let heights = nodes.filter_map(|node| load_figure(&node.earlier_height));
+            has_majority(heights.map(|earlier_height| earlier_height > height))
+        })
     }
 }
 

@@ -5,16 +5,18 @@
 //!
 //! Eight transactions of a batch count as one submission. A waiting submission fails unsent, as
 //! `Unresolved` with `overloaded`, after half of the time to its expiry or to the timeout. Only
-//! the timeout applies to one that had expired before the call, which asks for its outcome.
+//! the timeout applies to one that had expired before the call, which asks for its outcome. A submission
+//! that has waited while no node was available gets the whole time, since an outage is no overload.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use handoff_api::{ApiError, ErrorCode};
 use parking_lot::Mutex;
 use tokio::sync::{AcquireError, Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::health::Node;
 use super::{Client, State, SubmitError};
@@ -31,12 +33,15 @@ pub(super) struct Queues {
     attempts: Semaphore,
     /// Like `attempts`, for each set of excluded nodes. A key has their sorted addresses in memory.
     restricted_attempts: Mutex<HashMap<Vec<usize>, Weak<Semaphore>>>,
+    /// The last time at which a submission waited while no node was available.
+    last_outage_at: Mutex<Option<Instant>>,
 }
 
 impl Default for Queues {
     fn default() -> Self {
         let [active_submissions, first_attempts, attempts] = [0, 1, 1].map(Semaphore::new);
-        Self { active_submissions, first_attempts, attempts, restricted_attempts: Mutex::default() }
+        let (restricted_attempts, last_outage_at) = Default::default();
+        Self { active_submissions, first_attempts, attempts, restricted_attempts, last_outage_at }
     }
 }
 
@@ -84,7 +89,7 @@ impl Client {
             let lifetime = Duration::from_millis(expires_at_ms.saturating_sub(now_ms));
             remaining_time = remaining_time.min(lifetime);
         }
-        let queue_timeout = remaining_time / 2;
+        let (queued_at, mut queue_timeout) = (Instant::now(), remaining_time / 2);
         let acquisition = async {
             let permit = self.acquire_within_limit(permit_count).await;
             if self.queues.first_attempts.available_permits() == 0 || !self.can_send_now() {
@@ -93,7 +98,13 @@ impl Client {
             }
             permit
         };
-        let Ok(Ok(permit)) = timeout(queue_timeout, acquisition).await else {
+        let mut acquisition = pin!(acquisition);
+        let mut result = timeout(queue_timeout, &mut acquisition).await;
+        if result.is_err() && *self.queues.last_outage_at.lock() >= Some(queued_at) {
+            queue_timeout = remaining_time;
+            result = timeout_at(queued_at + queue_timeout, acquisition).await;
+        }
+        let Ok(Ok(permit)) = result else {
             let message =
                 format!("the transaction was not sent: no node was free for {queue_timeout:.0?}");
             let error = ApiError::new(ErrorCode::Overloaded, message);
@@ -110,16 +121,26 @@ impl Client {
     pub(super) async fn wait_for_capacity(&self, excluded: &[Arc<Node>]) {
         let restricted = (!excluded.is_empty()).then(|| self.queues.get_restricted_queue(excluded));
         let _turn = restricted.as_deref().unwrap_or(&self.queues.attempts).acquire().await;
-        while !self.state.lock().pool.has_capacity(excluded) {
+        while !self.poll_capacity(excluded) {
             sleep(CAPACITY_POLL_INTERVAL).await;
         }
+    }
+
+    fn poll_capacity(&self, excluded: &[Arc<Node>]) -> bool {
+        let State { pool, .. } = &*self.state.lock();
+        if pool.has_capacity(excluded) {
+            return true;
+        }
+        pool.request_probes();
+        if !pool.has_available_node() {
+            *self.queues.last_outage_at.lock() = Some(Instant::now());
+        }
+        false
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::pin::pin;
-
     use futures_util::FutureExt;
     use handoff_types::Randomness;
 
@@ -173,6 +194,25 @@ mod tests {
             let result = client.acquire_permits(1, expires_at_ms, deadline).await;
             assert_eq!(result.is_ok(), expected, "expires_at_ms is {expires_at_ms}");
         }
+    }
+
+    /// The paused clock does not reach the first probe.
+    #[tokio::test(start_paused = true)]
+    async fn in_an_outage_a_node_gets_one_request_at_a_time_and_the_others_wait_until_the_deadline()
+    {
+        let client = Client::new(["http://node.invalid"]).expect("the URL is valid");
+        let client = client.with_timeout(Duration::from_millis(100));
+        let node = client.state.lock().pool.select_any(&[]).expect("there is a node");
+        node.mark_suspect();
+        let acquire_permit =
+            || client.acquire_permits(1, u64::MAX, Instant::now() + client.timeout);
+        assert!(acquire_permit().now_or_never().is_some_and(|permit| permit.is_ok()));
+        drop(node.start_request(1, false));
+        let started_at = Instant::now();
+        assert!(acquire_permit().await.is_err());
+        assert!(started_at.elapsed() >= client.timeout, "{:?}", started_at.elapsed());
+        node.record_acknowledgements(1, Instant::now());
+        assert!(acquire_permit().now_or_never().is_some_and(|permit| permit.is_ok()));
     }
 
     #[tokio::test]
