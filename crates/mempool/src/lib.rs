@@ -383,7 +383,12 @@ impl Mempool {
 
     /// Lists the items that a new proposer lacks.
     pub fn list_in_flight(&self) -> Vec<(Class, Item)> {
-        self.stream.list_in_flight()
+        self.list_sent_since(Duration::ZERO)
+    }
+
+    /// Lists the items in flight that were first sent at or after `since`.
+    pub fn list_sent_since(&self, since: Duration) -> Vec<(Class, Item)> {
+        self.stream.list_sent_since(since)
     }
 
     pub fn check_inclusion(

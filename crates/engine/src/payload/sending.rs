@@ -27,7 +27,7 @@ impl ConsensusView {
 
     /// Lists the gateways through which this node sends. A large group's gateway is among its own.
     /// A gateway sends directly in a small group, and under load, when it sends batches anyway.
-    fn list_own_gateways(&self, resend_count: usize, host: &dyn Host) -> Vec<PublicKey> {
+    fn list_own_gateways(&self, host: &dyn Host) -> Vec<PublicKey> {
         let mut gateways: Vec<_> =
             self.own_identities.iter().flat_map(|own| self.iter_gateways(*own)).collect();
         let is_own = |gateway: &PublicKey| self.own_identities.contains(gateway);
@@ -35,10 +35,6 @@ impl ConsensusView {
             return Vec::new();
         }
         gateways.retain(|gateway| is_own(gateway) || host.is_connected(gateway));
-        if self.is_loaded && gateways.len() > 1 {
-            let offset = usize::from(self.own_identities[0].0[0]) + resend_count;
-            gateways = vec![gateways[offset % gateways.len()]];
-        }
         gateways
     }
 }
@@ -64,7 +60,7 @@ impl PayloadActor {
         if !items.is_empty() {
             self.share_signatures(&items, host);
             self.enqueue_own_items(&items, host);
-            let mut gateways = self.view.list_own_gateways(self.resend_count, host);
+            let mut gateways = self.select_gateways(host);
             let is_direct = gateways.is_empty();
             let own_gateway = gateways
                 .extract_if(.., |gateway| self.view.own_identities.contains(gateway))
@@ -77,6 +73,18 @@ impl PayloadActor {
             self.send_items(items, &proposers, gateways, host);
         }
         deadline
+    }
+
+    /// Under load, a stream takes at most one gateway.
+    fn select_gateways(&self, host: &dyn Host) -> Vec<PublicKey> {
+        let mut gateways = self.view.list_own_gateways(host);
+        if !self.view.is_loaded || gateways.is_empty() {
+            return gateways;
+        }
+        let offset = usize::from(self.view.own_identities[0].0[0]) + self.resend_count;
+        let first_index = offset % gateways.len();
+        gateways.rotate_left(first_index);
+        Vec::from_iter(self.receipts.select_gateway(&gateways, host.get_time().monotonic))
     }
 
     /// Spares the verifier the signatures of `items` when their block arrives. Under a light load, waking
@@ -95,16 +103,12 @@ impl PayloadActor {
         }
     }
 
-    /// Sends directly what a gateway has not confirmed in time, and moves the stream to the next one.
+    /// Sends directly what a gateway with an overdue receipt may not have relayed.
     pub(super) fn resend_unconfirmed(&mut self, host: &mut dyn Host) {
-        let pause = self.view.commit_timeout / 2;
-        let segments = self.receipts.take_overdue(pause, host.get_time().monotonic);
-        if !segments.is_empty() {
-            tracing::debug!(segment_count = segments.len(), "a gateway's receipt is overdue");
-            self.resend_count += 1;
-        }
-        for segment in segments {
-            Message::Stream(segment).send(&self.view.targets.proposers, host);
+        while let Some(since) = self.receipts.take_overdue(host.get_time().monotonic) {
+            let items = self.mempool.list_sent_since(since);
+            tracing::debug!(item_count = items.len(), "a gateway's receipt is overdue");
+            self.send_items(items, &self.view.targets.proposers.clone(), Vec::new(), host);
         }
     }
 
@@ -166,11 +170,8 @@ impl PayloadActor {
                     // The commit timeout includes the network's queueing delay.
                     let timeout = self.view.commit_timeout / 8
                         + host.get_round_trip(&gateway).unwrap_or_default();
-                    self.receipts.add_segment(
-                        gateway,
-                        segment.clone(),
-                        host.get_time().monotonic + timeout,
-                    )
+                    let delays = (timeout, self.view.commit_timeout);
+                    self.receipts.add_segment(gateway, delays, host.get_time().monotonic)
                 });
                 Message::GatewayStream(segment.clone(), number).send(&gateways, host);
             }

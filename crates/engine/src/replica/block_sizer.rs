@@ -62,9 +62,11 @@ impl BlockSizer {
         self.last_block_at = now;
     }
 
-    /// Returns the fraction of the peaks that remains at `now`.
+    /// Returns the fraction of the peaks that remains at `now`. A stall shows no fall of the load or the
+    /// capacity, so at most [`BURST_WINDOW`] of a gap between two blocks counts.
     fn compute_decay(&self, now: Duration) -> f64 {
-        (-now.saturating_sub(self.last_block_at).div_duration_f64(TUNING.peak_half_life)).exp2()
+        let gap = now.saturating_sub(self.last_block_at).min(BURST_WINDOW);
+        (-gap.div_duration_f64(TUNING.peak_half_life)).exp2()
     }
 
     pub fn is_loaded(&self, now: Duration) -> bool {
@@ -101,10 +103,9 @@ impl BlockSizer {
         let target_delay = commit_timeout.max(self.small_block_delay + TUNING.max_link_delay);
         let growth =
             target_delay.div_duration_f64(commit_delay).powi(2).min(TUNING.max_rate_growth);
-        // The time in which the previous payload was built counts toward this one. Another leader
-        // began its last payload no earlier than its last block but one.
-        let previous_block_at = self.recent_counts.iter().rev().nth(1).map(|(at, _)| *at);
-        let since = self.granted_until.or(previous_block_at).unwrap_or(self.last_block_at);
+        // The time in which the previous payload was built counts toward this one. A new leader may
+        // have its predecessor's backlog, so its first block makes up for the most time.
+        let since = self.granted_until.unwrap_or_default();
         // A commit can make a block due before the time that its limit had assumed.
         let span = now.saturating_sub(since.min(self.last_block_at)).min(TUNING.max_link_delay);
         let min_rate =
@@ -220,6 +221,21 @@ mod tests {
     fn the_rate_resumes_after_a_second_without_blocks() {
         let (mut sizer, now) = (create_loaded_sizer(), Duration::from_secs(1));
         sizer.record_rates([0.0; 2], now);
+        assert!(sizer.update_limit(Duration::ZERO, TIMEOUT, now + INTERVAL) > BLOCK_BYTES);
+    }
+
+    #[test]
+    fn a_new_leader_is_not_limited_by_the_time_of_its_predecessors_last_blocks() {
+        let mut sizer = create_loaded_sizer();
+        (0..2).for_each(|_| sizer.record_block(0, SECOND));
+        assert!(sizer.update_limit(Duration::ZERO, TIMEOUT, SECOND) > 3 * BLOCK_BYTES / 2);
+    }
+
+    #[test]
+    fn the_rate_resumes_after_an_outage_of_12_s() {
+        let (mut sizer, now) = (create_loaded_sizer(), Duration::from_secs(12));
+        sizer.record_rates([0.0; 2], now);
+        assert!(sizer.is_loaded(now));
         assert!(sizer.update_limit(Duration::ZERO, TIMEOUT, now + INTERVAL) > BLOCK_BYTES);
     }
 

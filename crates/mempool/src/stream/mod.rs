@@ -360,12 +360,15 @@ impl Stream {
     fn iter_in_flight<'a>(
         &'a self,
         queue: &'a ClassQueue,
+        since: Duration,
     ) -> impl Iterator<Item = (Class, Item)> + 'a {
-        let entries = queue.window.in_flight.iter_items().map(|item| &self.entries[&item.id]);
+        let items = queue.window.in_flight.iter_items();
+        let items = items.skip_while(move |item| item.first_sent_at < since);
+        let entries = items.map(|item| &self.entries[&item.id]);
         entries.map(|entry| (entry.class, entry.item.clone()))
     }
 
-    pub fn list_in_flight(&self) -> Vec<(Class, Item)> {
-        self.queues.iter().flat_map(|queue| self.iter_in_flight(queue)).collect()
+    pub fn list_sent_since(&self, since: Duration) -> Vec<(Class, Item)> {
+        self.queues.iter().flat_map(|queue| self.iter_in_flight(queue, since)).collect()
     }
 }

@@ -125,7 +125,7 @@ impl Stream {
                     true => self.tuning.count_requested_transfers(validator_count),
                     false => self.tuning.inclusion_request_length,
                 };
-                let oldest = self.iter_in_flight(&self.queues[index]).take(length);
+                let oldest = self.iter_in_flight(&self.queues[index], Duration::ZERO).take(length);
                 report.overdue.extend(oldest);
             }
             report.lateness = report.lateness.max(lateness);
