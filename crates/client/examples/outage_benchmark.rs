@@ -7,6 +7,7 @@
 #[expect(dead_code, reason = "only the encodings and the server are used here")]
 mod support;
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,8 +58,8 @@ impl Chain {
             while let Some((nonce, _)) = queue.pop_front_if(|(_, at)| *at + FORWARDING_DELAY <= now)
             {
                 self.pending_nonces.remove(&(self.next_index, nonce));
-                if !self.commit_times.contains_key(&nonce) {
-                    self.commit_times.insert(nonce, now + COMMIT_DELAY);
+                if let Entry::Vacant(entry) = self.commit_times.entry(nonce) {
+                    entry.insert(now + COMMIT_DELAY);
                     (free_count, idle_count) = (free_count - 1, 0);
                     break;
                 }
