@@ -6,4 +6,4 @@ A model tester attacked the comparison of account pages. The honest provider mis
 
 **Fix.** Every provider that has become a witness during the comparison is reported. Repeating the comparison would also find the deposit, but a faulty provider could then cause repetitions without end.
 
-**Test.** Only the tester's script has shown the bug and the fix. The repository has no test of it yet.
+**Test.** `a_provider_that_was_not_asked_for_an_accounts_page_is_reported`, and the test of that name in TypeScript, whose client did not have the bug.

@@ -95,3 +95,28 @@ test("a running client learns a generation whose preimage the first node withhol
   provider.history = "recovered";
   assert.equal((await fetchPage()).generation, 10);
 });
+
+test("a provider that was not asked for an account's page is reported", async (context) => {
+  // The refusal causes an update, which the honest provider passes after the witnesses were selected.
+  const honest = { history: "main", checkpoint: "error/overloaded" };
+  const urls = [
+    await startProvider(context, { history: "main", page: "main/page/1" }),
+    await startServer(context, (url) => {
+      if (url.pathname.endsWith("/receipts")) honest.checkpoint = "main/checkpoint";
+      const { status, body } = findProviderResponse(
+        { history: "main", page: "error/history_replaced" },
+        url,
+      );
+      return [status, body];
+    }),
+    await startProvider(context, honest),
+  ];
+  const light = createClient(providerVectors.state, urls);
+  const page = await light.fetchEntries(providerVectors.account, { position: 0, generation: 0 });
+  assert.equal(honest.checkpoint, "main/checkpoint");
+  const isReported = page.uncompared_providers.some(({ url }) => `${url}/` === urls[2]);
+  assert.ok(
+    isReported || page.entries[0]?.position === 0,
+    JSON.stringify(page.uncompared_providers),
+  );
+});

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use axum::http::{StatusCode, Uri};
@@ -185,4 +186,37 @@ async fn every_case_has_its_expected_result_in_either_order_of_the_providers() {
         }
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// The refusal causes an update, which the honest provider passes after the page's witnesses were selected.
+#[tokio::test]
+async fn a_provider_that_was_not_asked_for_an_accounts_page_is_reported() {
+    let build_provider = |route: &str, name: &str| {
+        Provider::from([("history".into(), "main".into()), (route.into(), name.into())])
+    };
+    let is_available = Arc::new(AtomicBool::new(false));
+    let serve_refusals = {
+        let is_available = is_available.clone();
+        async move |uri: Uri| {
+            is_available.fetch_or(uri.path().ends_with("/receipts"), Ordering::Relaxed);
+            find_response(&build_provider("page", "error/history_replaced"), &uri)
+        }
+    };
+    let serve_honest = async move |uri: Uri| {
+        let is_available = is_available.load(Ordering::Relaxed);
+        let name = if is_available { "main/checkpoint" } else { "error/overloaded" };
+        find_response(&build_provider("checkpoint", name), &uri)
+    };
+    let providers = vec![
+        start_provider(build_provider("page", "main/page/1")).await,
+        start_gateway(Router::new().route("/v1/{*path}", get(serve_refusals))).await,
+        start_gateway(Router::new().route("/v1/{*path}", get(serve_honest))).await,
+    ];
+    let honest_url = providers[2].get_url().to_string();
+    let mut client = LightClient::new(VECTORS.state.clone(), providers);
+    let call = Call { method: Method::AccountPage, from: 0, min_providers: None };
+    let page = run_call(&mut client, &call).await.expect("the first provider's page is valid");
+    assert_eq!(page["positions"], json!([1, 2, 3]));
+    let uncompared = client.get_uncompared_providers();
+    assert!(uncompared.iter().any(|provider| provider.url == honest_url), "{uncompared:?}");
 }
