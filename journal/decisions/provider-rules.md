@@ -62,6 +62,4 @@ same result in the second. The same holds for an entry that only P's page has. T
 
 ## Not fixed
 
-- A balance proof does not name its application. On a chain with a `StateMap`, a writer can store 48 bytes that `verify_balance` accepts as a row. Such a chain has
-  no balances. Refusing pages that also decode as a map's row would let a chosen account id block the proofs of its page, so the state would need the application.
 - `restore_trust` follows one provider's handoffs without a bound, so the holder of an old key can delay it.

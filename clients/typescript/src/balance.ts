@@ -12,6 +12,8 @@ const ROW_BYTES = 48;
 export interface BalanceProof extends TableProof {
   account: Hex;
   balance: string;
+  /** It is present if `page` could also be a row of a state map, and shows that the table is none. */
+  first_page?: Pick<TableProof, "page" | "branches">;
 }
 
 /** The balance after exactly the entries below `log_size`. */
@@ -20,6 +22,27 @@ export interface ProvenBalance {
   balance: string;
   log_size: number;
   timestamp_ms: number;
+}
+
+/** Whether `page` is a vacant slot, or a row of three fields that each have a length. */
+function isStateMapPage(hex: Hex): boolean {
+  const page = decodeHex("the page", hex);
+  if (page[0] !== 1) return page[0] === 0 && page.length === 1;
+  const view = new DataView(page.buffer, page.byteOffset, page.length);
+  let offset = 1;
+  for (let fieldIndex = 0; fieldIndex < 3; fieldIndex++) {
+    if (offset + 4 > page.length) return false;
+    offset += 4 + view.getUint32(offset, true);
+  }
+  return offset === page.length;
+}
+
+/** Whether `proof` shows a page of the state that no state map has. A map's row can contain any bytes. */
+function excludesStateMap(proof: BalanceProof, stateRoot: Hex): boolean {
+  if (!isStateMapPage(proof.page)) return true;
+  if (!proof.first_page) return false;
+  const { page, branches } = proof.first_page;
+  return !isStateMapPage(page) && isPageInState({ ...proof, page, branches }, stateRoot);
 }
 
 function isBalanceInState(proof: BalanceProof, stateRoot: Hex): boolean {
@@ -33,7 +56,11 @@ function isBalanceInState(proof: BalanceProof, stateRoot: Hex): boolean {
   const rows = Array.from({ length: Math.floor(page.length / ROW_BYTES) }, (_, index) =>
     bytesToHex(page.subarray(index * ROW_BYTES, (index + 1) * ROW_BYTES)),
   );
-  return rows.includes(expectedRow) && isPageInState(proof, stateRoot);
+  return (
+    rows.includes(expectedRow) &&
+    isPageInState(proof, stateRoot) &&
+    excludesStateMap(proof, stateRoot)
+  );
 }
 
 /** The checkpoint may be old: check the result's `account`, and its `log_size` or timestamp. */

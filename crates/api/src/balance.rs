@@ -52,20 +52,43 @@ pub struct BalanceProofInfo {
     #[schema(value_type = String)]
     pub manifest: Vec<u8>,
     pub checkpoint: CheckpointInfo,
+    /// `first_page` is present if `page` could also be a row of a state map. It shows that the table is none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_page: Option<TablePage>,
+}
+
+/// A further page of the table that a proof's manifest describes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TablePage {
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub page: Vec<u8>,
+    pub branches: Vec<Vec<Hash>>,
 }
 
 impl From<BalanceProof> for BalanceProofInfo {
     fn from(BalanceProof { account, balance, path, checkpoint }: BalanceProof) -> Self {
-        let TableProof { page, branches, manifest } = path;
-        Self { account, balance, page, branches, manifest, checkpoint: (&checkpoint).into() }
+        let TableProof { page, branches, manifest, first_page } = path;
+        let first_page = first_page.map(|(page, branches)| TablePage { page, branches });
+        Self {
+            account,
+            balance,
+            page,
+            branches,
+            manifest,
+            checkpoint: (&checkpoint).into(),
+            first_page,
+        }
     }
 }
 
 impl BalanceProofInfo {
     /// Verifies neither the proof nor the signature.
     pub fn decode(&self) -> Result<BalanceProof, DecodeError> {
-        let Self { account, balance, page, branches, manifest, checkpoint } = self.clone();
-        let path = TableProof { page, branches, manifest };
+        let Self { account, balance, page, branches, manifest, checkpoint, first_page } =
+            self.clone();
+        let first_page = first_page.map(|TablePage { page, branches }| (page, branches));
+        let path = TableProof { page, branches, manifest, first_page };
         Ok(BalanceProof { account, balance, path, checkpoint: checkpoint.decode()? })
     }
 }

@@ -33,7 +33,7 @@ pub struct StateProofInfo {
 
 impl From<StateProof> for StateProofInfo {
     fn from(StateProof { key, path, checkpoint }: StateProof) -> Self {
-        let TableProof { page, branches, manifest } = path;
+        let TableProof { page, branches, manifest, .. } = path;
         Self { key, page, branches, manifest, checkpoint: (&checkpoint).into() }
     }
 }
@@ -42,7 +42,7 @@ impl StateProofInfo {
     /// Verifies neither the proof nor the signature.
     pub fn decode(&self) -> Result<StateProof, DecodeError> {
         let Self { key, page, branches, manifest, checkpoint } = self.clone();
-        let path = TableProof { page, branches, manifest };
+        let path = TableProof { page, branches, manifest, first_page: None };
         Ok(StateProof { key, path, checkpoint: checkpoint.decode()? })
     }
 }

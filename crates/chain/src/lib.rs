@@ -51,6 +51,7 @@ pub use segment::SpillFile;
 pub use snapshot::Snapshot;
 pub use state_map::{
     MAX_STATE_KEY_BYTES, MAX_STATE_VALUE_BYTES, StateMap, StateMapError, find_proved_value,
+    is_state_map_page,
 };
 pub use table::{BalanceRow, BalanceTable};
 pub use vector::{Hashed, MerkleVector};

@@ -122,7 +122,12 @@ impl Snapshot {
     /// See [`Queries::prove_state`]. It costs as much as [`Snapshot::compute_checkpoint`].
     pub fn prove_state(&self, key: &str) -> Option<TableProof> {
         let (page, branches) = self.application.prove_state(key)?;
-        Some(TableProof { page, branches, manifest: encode(&self.compute_manifest()) })
+        Some(TableProof {
+            page,
+            branches,
+            manifest: encode(&self.compute_manifest()),
+            first_page: None,
+        })
     }
 
     pub fn get_context(&self) -> ExecutionContext<'_> {

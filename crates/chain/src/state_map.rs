@@ -171,6 +171,11 @@ impl StateMap {
     }
 }
 
+/// Whether `page` has the structure of a page of a [`StateMap`], whose writers choose its bytes.
+pub fn is_state_map_page(page: &[u8]) -> bool {
+    decode::<Option<[Vec<u8>; 3]>>(page).is_ok()
+}
+
 /// Returns the value that the untrusted `page` of a [`StateMap`] shows for `key`, or `None` if it
 /// shows that `key` is absent. It fails if the page shows neither.
 pub fn find_proved_value(page: &[u8], key: &str) -> Result<Option<Vec<u8>>, DecodeError> {

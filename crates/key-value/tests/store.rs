@@ -4,12 +4,13 @@
 use std::convert::Infallible;
 
 use handoff_chain::{Chain, Refusal};
-use handoff_client::api::StateProofInfo;
+use handoff_client::api::{BalanceProofInfo, StateProofInfo};
 use handoff_client::verifier::{TrustedState, VerifyError, read_state_value};
 use handoff_key_value::{AtomicWrite, KeyValueStore, MAX_OPERATION_COUNT, Operation, WriteResult};
 use handoff_ledger::testing::{TestChain, build_parameters, build_transfer, derive_account};
 use handoff_types::{
-    Action, Epoch, Outcome, Parameters, ProtocolVersion, Rejection, Stake, StateProof, encode,
+    Action, Amount, BalanceProof, Epoch, Outcome, Parameters, ProtocolVersion, PublicKey,
+    Rejection, Stake, StateProof, encode,
 };
 use serde_json::{Value, json};
 
@@ -191,6 +192,26 @@ fn an_operator_acts_for_its_validator_after_a_restart_but_writes_no_key() {
     assert_eq!(find_refusal(chain, operator, operation), Refusal::NotOperator(account));
 }
 
+/// Returns balance proofs of a value that has the bytes of the ledger's row, and checks that they fail.
+fn forge_balances(chain: &mut TestChain, state: &TrustedState) -> Vec<BalanceProofInfo> {
+    let (account, balance) = (PublicKey([b'a'; 32]), Amount(100));
+    // The value follows 13 bytes and two keys, so the row begins at offset 48 of the page.
+    let value = "-".repeat(48 - 13 - 4) + str::from_utf8(&encode(&(account, balance))).unwrap();
+    commit_write(chain, vec![build_put("k0", &value)]);
+    let checkpoint = chain.sign_checkpoint(chain.ledger.compute_checkpoint());
+    let [path, first] = ["k0", ""].map(|key| chain.ledger.prove_state(key).unwrap());
+    assert_eq!(path.page[48..], encode(&(account, balance)));
+    let forge_proof = |first_page| {
+        let mut proof =
+            BalanceProof { account, balance, path: path.clone(), checkpoint: checkpoint.clone() };
+        proof.path.first_page = first_page;
+        let result = state.verify_balance(&proof, chain.time_ms);
+        assert!(matches!(result, Err(VerifyError::InvalidBalanceProof { .. })), "{result:?}");
+        proof.into()
+    };
+    [None, Some((first.page, first.branches))].map(forge_proof).into()
+}
+
 /// Returns the content of `vectors/state_proofs.json`, and checks each case.
 fn generate_proof_vectors() -> Value {
     let chain = &mut create_chain(ProtocolVersion::V6);
@@ -239,7 +260,9 @@ fn generate_proof_vectors() -> Value {
             "error": expected.is_none().then_some("invalid_state_proof"),
         })
     };
-    json!({ "state": state, "now_ms": now_ms, "cases": Vec::from_iter(cases.map(check_case)) })
+    let cases = Vec::from_iter(cases.map(check_case));
+    let forged_balances = forge_balances(chain, &state);
+    json!({ "state": state, "now_ms": now_ms, "cases": cases, "forged_balances": forged_balances })
 }
 
 /// With `REWRITE_VECTORS` set, it writes the file first.

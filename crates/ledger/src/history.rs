@@ -1,6 +1,6 @@
 //! Proofs of balances, and earlier balances computed from a later one.
 
-use handoff_chain::Snapshot;
+use handoff_chain::{Snapshot, is_state_map_page};
 use handoff_types::{AccountId, Action, Amount, LogEntry, Outcome, Position, TableProof, encode};
 
 use crate::FEE_ACCOUNT;
@@ -12,8 +12,12 @@ use crate::queries::get_ledger;
 pub fn prove_balance(state: &Snapshot, account: &AccountId) -> Option<(Amount, TableProof)> {
     let accounts = &get_ledger(state).accounts;
     let (item_index, balance) = accounts.find_account(account)?;
-    let (page, branches) = accounts.build_balances().prove_row(item_index)?;
-    Some((balance, TableProof { page, branches, manifest: encode(&state.compute_manifest()) }))
+    let table = accounts.build_balances();
+    let (page, branches) = table.prove_row(item_index)?;
+    // A sender chooses the id of a new account, whereas the first page begins with one of the genesis.
+    let first_page = is_state_map_page(&page).then(|| table.prove_row(0)).flatten();
+    let manifest = encode(&state.compute_manifest());
+    Some((balance, TableProof { page, branches, manifest, first_page }))
 }
 
 /// Why an account's entries do not determine its earlier balance.

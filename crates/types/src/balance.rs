@@ -13,6 +13,8 @@ pub struct TableProof {
     pub branches: Vec<Vec<Hash>>,
     /// The encoded manifest, which lists the hash of the highest branch.
     pub manifest: Vec<u8>,
+    /// The table's first page and its branches, if `page` has balances but could be a state map's row.
+    pub first_page: Option<(Vec<u8>, Vec<Vec<Hash>>)>,
 }
 
 /// Proves the balance of `account` after the entries below the checkpoint's `log_size`.
