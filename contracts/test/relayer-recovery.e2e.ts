@@ -123,6 +123,7 @@ test(
     await runCommand(devnet, `wait --epoch ${first_trusted_epoch}`);
     const replacement = await sendDeposit("replacement");
     assert.equal(replacement.position, lost.position);
+    assert.ok("generation" in replacement.receipt, "the receipt names no generation");
     const [handoff] = await node.getHandoffs(first_trusted_epoch, 1);
     assert.ok(handoff && "generation_preimage" in handoff, "the statement names no generation");
 

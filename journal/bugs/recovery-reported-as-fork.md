@@ -13,4 +13,8 @@ explains why a false claim gains nothing.
 
 **Cost.** One request to each provider before a conflict is reported.
 
-**Limits.** A node of 0.6.0 makes no claim. The offline `verify` cannot ask, and still reports a conflicting receipt of those seconds as a fork.
+**Limits.** A node of 0.6.0 makes no claim.
+
+**The offline `verify`** could not ask, so it reported such a receipt as a fork and saved evidence. A receipt now has its node's `generation`, and `link-receipt` adds it too. If that field or the preimage of its epoch's handoff
+claims a higher generation than the state's, `verify` exits with 4 and records nothing. The file's author could have withheld that evidence anyway. A receipt of a node of 0.6.0 has only the preimages,
+which are missing in the epoch of the branch. The test is `verify_reports_no_fork_for_a_receipt_from_before_the_first_trusted_epoch`.

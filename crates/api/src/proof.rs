@@ -125,6 +125,9 @@ pub struct ReceiptInfo {
     /// `prefix` is present if the request has a `log_size`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub prefix: Option<PrefixProof>,
+    /// The node's generation, unless it is 0. No proof covers it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub generation: Option<u64>,
 }
 
 /// The inclusion proof of an entry in a prefix of the log, for a verifier that has that prefix's root.
@@ -143,6 +146,7 @@ impl From<&Receipt> for ReceiptInfo {
             proof: proof.clone(),
             checkpoint: checkpoint.into(),
             prefix: None,
+            generation: None,
         }
     }
 }
@@ -151,7 +155,7 @@ impl ReceiptInfo {
     pub fn decode(&self) -> Result<Receipt, DecodeError> {
         let (entry, checkpoint) = (decode(&self.leaf)?, self.checkpoint.decode()?);
         let receipt = Receipt { entry, proof: self.proof.clone(), checkpoint };
-        require_consistency(&Self { prefix: None, ..self.clone() }, receipt)
+        require_consistency(&Self { prefix: None, generation: None, ..self.clone() }, receipt)
     }
 }
 

@@ -304,6 +304,34 @@ impl Verify {
         Some(LightClientError::HistoryReplaced { replacement, evidence: fork.evidence })
     }
 
+    /// Fails if `error` is a conflict with a file that claims a higher generation than `history`. Until
+    /// its first trusted epoch, a recovery has the proofs of a fork. A false claim gets no receipt
+    /// accepted, and withholds only the evidence that the file's author could have withheld anyway.
+    fn check_unproved_recovery(
+        mut history: HandoffHistory,
+        page: &HandoffPage,
+        receipt: &ReceiptInfo,
+        error: &VerifyError,
+    ) -> Result<()> {
+        use VerifyError::{ConflictingCheckpoint, ConflictingHandoff};
+        history.add_preimages(&page.list_preimages());
+        // A node of release 0.6.0 names its generation only in its handoffs.
+        let handoff =
+            page.handoffs.iter().find(|handoff| handoff.epoch == receipt.checkpoint.epoch);
+        let preimage = handoff.and_then(|handoff| handoff.generation_preimage.as_ref());
+        let claimed =
+            receipt.generation.or(preimage.map(|preimage| preimage.generation.number)).unwrap_or(0);
+        if claimed > history.get_generation_number()
+            && matches!(error, ConflictingCheckpoint { .. } | ConflictingHandoff { .. })
+        {
+            return Err(Exit::Unavailable.create_error(format!(
+                "the receipt claims generation {claimed}, which none of its handoffs proves, and \
+                 {error}: update the state, or request the receipt again with `handoff receipt`"
+            )));
+        }
+        Ok(())
+    }
+
     pub fn run_command(self, output: &Output) -> Result<()> {
         let now_ms = get_unix_time_ms();
         let file = self.trust.state.as_deref().map(StateFile::new).transpose()?;
@@ -322,12 +350,16 @@ impl Verify {
         }
         let verification = (state.verify_handoffs(&handoffs, now_ms, get_thread_count()))
             .and_then(|state| state.verify_receipt(&decoded, now_ms));
-        if let (Err(error), Some(file)) = (&verification, &file)
-            && let Some(conflict) =
-                Self::find_conflict(&state, history.clone(), &page, &decoded.checkpoint, error)
-        {
-            file.record_conflict(&conflict);
-            return Err(conflict.into());
+        if let (Err(error), Some(file)) = (&verification, &file) {
+            let conflict =
+                Self::find_conflict(&state, history.clone(), &page, &decoded.checkpoint, error);
+            if conflict.as_ref().and_then(LightClientError::get_replacement).is_none() {
+                Self::check_unproved_recovery(history.clone(), &page, &receipt, error)?;
+            }
+            if let Some(conflict) = conflict {
+                file.record_conflict(&conflict);
+                return Err(conflict.into());
+            }
         }
         let verified_state = verification?;
         if let Some(file) = &file

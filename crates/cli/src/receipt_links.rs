@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use handoff_client::api::ReceiptInfo;
+use handoff_client::api::{GenerationList, ReceiptInfo};
 use handoff_client::verifier::{LinkError, get_link_size, link_receipt};
 use handoff_client::{ClientError, NodeClient};
 use handoff_types::{Epoch, Receipt};
@@ -78,7 +78,11 @@ impl LinkReceipt {
                     (node.get_url().into(), "its log does not match the receipt".into());
                 return Err(ClientError::InvalidResponse { url, status: 200, cause });
             };
-            ReceiptFile::fetch_handoffs((&receipt).into(), self.from_epoch, node).await
+            // A node of release 0.6.0 lacks this route.
+            let list = node.get_json::<GenerationList>("/v1/generations").await.ok();
+            let generation = list.and_then(|list| Some(list.generations.last()?.number));
+            let receipt = ReceiptInfo { generation, ..(&receipt).into() };
+            ReceiptFile::fetch_handoffs(receipt, self.from_epoch, node).await
         };
         let nodes = self.nodes.select_chain()?;
         match nodes.query_ready_node(fetch_file, |file| file.receipt.checkpoint.height).await {

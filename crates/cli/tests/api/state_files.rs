@@ -205,6 +205,28 @@ async fn verify_refuses_a_state_whose_log_a_recovery_in_the_receipt_file_has_rep
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn verify_reports_no_fork_for_a_receipt_from_before_the_first_trusted_epoch() -> Result<()> {
+    let (directory, now_ms) = (tempfile::tempdir()?, get_unix_time_ms());
+    let ((mut lost, state), (mut recovered, _)) = (start_chain(now_ms)?, start_chain(now_ms)?);
+    lost.commit_action(0, build_transfer(1, 2));
+    recovered.commit_generation(10);
+    recovered.commit_action(0, build_transfer(1, 3));
+    let write_file =
+        |name, value: &Value| std::fs::write(directory.path().join(name), value.to_string());
+    write_file("state.json", &json!(state.verify_receipt(&build_receipt_file(&lost).0, now_ms)?))?;
+    let mut file = build_receipt_file(&recovered).1;
+    for (generation, expected_code) in [(Some(10), 4), (None, 7)] {
+        file["generation"] = json!(generation);
+        write_file("receipt.json", &file)?;
+        run_command(directory.path(), "verify receipt.json --state state.json", expected_code)
+            .await?;
+        let has_evidence = directory.path().join("state.json.evidence.json").exists();
+        assert_eq!(has_evidence, generation.is_none());
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn receipt_commands_leave_a_node_with_false_handoffs_or_another_entry() -> Result<()> {
     let (directory, now_ms) = (tempfile::tempdir()?, get_unix_time_ms());
     let ((mut chain, _), (mut other, _)) = (start_chain(now_ms)?, start_chain(now_ms)?);

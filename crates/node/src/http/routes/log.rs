@@ -198,13 +198,15 @@ pub async fn get_receipt(
     let checkpoint = api.wait_for_checkpoint(position.next().0).await?;
     let log_size = checkpoint.checkpoint.log_size;
     api.wait_for_history(log_size).await?;
+    let generation = api.node.read_replica_status(|status| status.lineage.get_number());
+    let generation = (generation > 0).then_some(generation);
     api.read_log(None, move |log| {
         let prove_inclusion = |size| log.prove_inclusion(position, size);
         let prove_prefix =
             |log_size| prove_inclusion(log_size).map(|proof| PrefixProof { log_size, proof });
         let prefix = query.log_size.map(prove_prefix).transpose()?;
         let receipt = Receipt { entry, proof: prove_inclusion(log_size)?, checkpoint };
-        Ok(Json(ReceiptInfo { prefix, ..ReceiptInfo::from(&receipt) }))
+        Ok(Json(ReceiptInfo { prefix, generation, ..ReceiptInfo::from(&receipt) }))
     })
     .await
 }
