@@ -9,6 +9,7 @@ import { describeEpoch } from "@handoff/client";
 import {
   type Hex,
   decodeFunctionData,
+  getAbiItem,
   parseGwei,
   parseTransaction,
   toFunctionSelector,
@@ -154,6 +155,56 @@ for (const [name, override] of Object.entries({
     await waitUntil("the contract has halted", async () => (await isHalted()) === true);
   });
 }
+
+test("a conflict that one provider invents is logged as disputed", OPTIONS, async (context) => {
+  const { evm, first, startRelayer, isHalted } = await startForkBridge(context);
+  const storedCheckpoint = `0x${[1, 1, 1, 1, 1].map((word) => String(word).padStart(64, "0")).join("")}`;
+  const reportSelector = toFunctionSelector(
+    getAbiItem({ abi: RELAYER_ABI, name: "reportConflictingLogs" }),
+  );
+  const lying = await startProxy(context, evm.url, (method, [call]) => {
+    const data = method === "eth_call" ? (call as { data: string }).data : "";
+    if (data.startsWith(toFunctionSelector("checkpoint()"))) return { result: storedCheckpoint };
+    return data.startsWith(reportSelector) ? { result: "0x" } : undefined;
+  });
+  const nodeUrl = await startForkNode(context, [first], signCheckpoint(first, 1, 1));
+  const relayer = startRelayer([nodeUrl], "--rpc", evm.url, "--rpc", lying.url);
+  const countEvents = (name: string) => listEvents(relayer, name).length;
+  await waitUntil(
+    "the relayer logs a report",
+    () => countEvents("disputed_conflict") + countEvents("conflict") > 0,
+  );
+  assert.deepEqual([countEvents("conflict"), await isHalted()], [0, false]);
+});
+
+test(
+  "one provider's false halt does not end the relayer on an idle network",
+  { timeout: 120_000 },
+  async (context) => {
+    const { evm, first, startRelayer, getLatestEpoch } = await startForkBridge(context);
+    const error = { code: 3, message: "execution reverted", data: toFunctionSelector("Halted()") };
+    const handoffsSelector = toFunctionSelector(
+      getAbiItem({ abi: RELAYER_ABI, name: "verifyHandoffs" }),
+    );
+    const lying = await startProxy(context, evm.url, (method, [call]) =>
+      method === "eth_call" && (call as { data: string }).data.startsWith(handoffsSelector)
+        ? { error }
+        : undefined,
+    );
+    const epochs = [first];
+    const relayer = startRelayer(
+      [await startForkNode(context, epochs)],
+      "--rpc",
+      evm.url,
+      "--rpc",
+      lying.url,
+    );
+    // The delay exceeds the relayer's stall timeout of 30 s.
+    assert.equal(await Promise.race([relayer.exitCode, setTimeout(40_000, "running")]), "running");
+    epochs.push(signHandoff(first));
+    await waitUntil("the contract is at epoch 2", async () => (await getLatestEpoch()) === 2);
+  },
+);
 
 test("an internal error of the provider is not taken for a revert", OPTIONS, async (context) => {
   const { evm, first, startRelayer, isHalted } = await startForkBridge(context);

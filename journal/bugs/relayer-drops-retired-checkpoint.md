@@ -14,4 +14,4 @@ responded with `RetiredKey`, and the checkpoint was dropped.
 
 **Limits.** From reading, and not reproduced: a listed node that stays on a discarded history now also makes the relayer halt a contract on the recovered chain
 after that node's key is retired. The relayer already reported two nodes whose checkpoints conflict by their fields, and the contract accepts such a report from
-anyone for one trusting period. Neither orders histories by generation.
+anyone for one trusting period. Neither ordered histories by generation. [The relayer now does](relayer-halts-recovered-contract.md).

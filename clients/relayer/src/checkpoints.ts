@@ -69,6 +69,19 @@ export class CheckpointMonitor {
     return this.#unprovenCheckpoints.has(checkpoint);
   }
 
+  /** Drops the checkpoints of earlier calls for which `isDiscarded` holds, and returns whether it had any. */
+  dropCheckpoints(isDiscarded: (node: NodeClient, epoch: number) => boolean): boolean {
+    const shouldDrop = (verified?: VerifiedCheckpoint) =>
+      verified?.signed !== undefined && isDiscarded(verified.signed.node, verified.summary.epoch);
+    const conflictCount = this.#conflicts.length;
+    this.#conflicts = this.#conflicts.filter(
+      ({ reference, candidate }) => !shouldDrop(reference) && !shouldDrop(candidate),
+    );
+    const dropsHighest = shouldDrop(this.#highest);
+    if (dropsHighest) this.#highest = undefined;
+    return dropsHighest || this.#conflicts.length < conflictCount;
+  }
+
   /** Logs every failure and throws none, so that relaying continues. */
   async findReports(
     view: ContractView,

@@ -60,7 +60,6 @@ export class HistoryMonitor {
   readonly #searchedNodes = new Set<NodeClient>();
 
   constructor(
-    private readonly nodes: NodeClient[],
     private readonly genesis: TrustedEpoch,
     private readonly monitoredBlockCount: bigint,
   ) {}
@@ -71,10 +70,14 @@ export class HistoryMonitor {
   }
 
   /** Logs every failure and throws none, so that relaying continues. */
-  async findReports(view: ContractView, latestEpoch: number): Promise<ContractCall[]> {
+  async findReports(
+    view: ContractView,
+    includedNodes: NodeClient[],
+    latestEpoch: number,
+  ): Promise<ContractCall[]> {
     const getUrl = (node: NodeClient) => node.url;
     this.#searchedNodes.clear();
-    const nodes = await collectResults(this.nodes, getUrl, async (node) => {
+    const nodes = await collectResults(includedNodes, getUrl, async (node) => {
       if (!(await hasLatestStatement(view, node, latestEpoch))) return node;
       this.#searchedNodes.add(node);
       return undefined;

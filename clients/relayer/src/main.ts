@@ -157,7 +157,12 @@ function prepareRelaying(options: Options): () => Promise<void> {
   const workers = rpcs.map((rpc) => {
     const nodes = nodeUrls.map((url) => new NodeClass(url, REQUEST_TIMEOUT_MS));
     const sender = new Sender(account, maxFeeWei, replacementTimeoutMs);
-    return new Worker(rpc, address, new Relayer({ genesis, nodes, sender, monitoredBlockCount }));
+    const otherRpcs = rpcs.filter((other) => other !== rpc);
+    return new Worker(
+      rpc,
+      address,
+      new Relayer({ genesis, nodes, sender, monitoredBlockCount, otherRpcs }),
+    );
   });
   return () => runWorkers(workers, pollIntervalMs);
 }

@@ -24,11 +24,13 @@ import {
   fetchAdvanceCall,
   fetchSigner,
 } from "@handoff/contracts";
+import type { PublicClient } from "viem";
 
 import { type ContractKind, identifyContract } from "./bytecode.js";
 import { CheckpointMonitor, type NodeCheckpoint } from "./checkpoints.js";
 import { HistoryMonitor, listCheckpointReports } from "./conflicts.js";
-import type { ContractView } from "./contract.js";
+import { ContractView } from "./contract.js";
+import { GenerationMonitor } from "./generations.js";
 import {
   EXIT_VERIFICATION_FAILED,
   EXIT_USAGE,
@@ -46,7 +48,11 @@ export interface RelayerOptions {
   nodes: NodeClient[];
   sender: Sender;
   monitoredBlockCount: bigint;
+  /** The other workers' providers, which only check a report before it is logged as a conflict. */
+  otherRpcs?: PublicClient[];
 }
+
+const CALL_WITHOUT_EFFECT: ContractCall = { functionName: "progress", args: [] };
 
 /** Consecutive handoffs after the contract's latest epoch, which the contract would accept. */
 interface Extension {
@@ -69,6 +75,23 @@ async function selectValid(
   return (await collectResults(calls, getName, (call) => requireSuccess(view, call)))[0];
 }
 
+/** One provider can invent both the contract's state and the success of a simulation. */
+async function logConflict(
+  view: ContractView,
+  report: ContractCall,
+  otherRpcs: PublicClient[],
+): Promise<void> {
+  const findDispute = async (rpc: PublicClient) => {
+    const other = new ContractView(rpc, view.address, await rpc.getBlockNumber({ cacheTime: 0 }));
+    const errorName = await other.findRevert(report);
+    return errorName === undefined || errorName === "Halted" ? undefined : rpc.name;
+  };
+  const disputes = await collectResults(otherRpcs, ({ name }) => name, findDispute);
+  const fields = { provider: view.rpc.name, call: report.functionName, arguments: report.args };
+  if (disputes.length === 0) logEvent("conflict", fields);
+  else logEvent("disputed_conflict", { ...fields, disputed_by: disputes });
+}
+
 /** Halves `extension` until its simulation succeeds. Too little gas looks like an invalid signature. */
 async function selectAcceptedPrefix(view: ContractView, extension: Extension): Promise<Extension> {
   const { signer, handoffs } = extension;
@@ -86,6 +109,7 @@ async function selectAcceptedPrefix(view: ContractView, extension: Extension): P
 
 export class Relayer {
   readonly #monitor: HistoryMonitor;
+  readonly #generationMonitor: GenerationMonitor;
   readonly #checkpointMonitor = new CheckpointMonitor();
   /** Bytecode is immutable, so it is read only once. */
   #kind: ContractKind | undefined;
@@ -94,24 +118,48 @@ export class Relayer {
   #loggedProgress = "";
 
   constructor(private readonly options: RelayerOptions) {
-    this.#monitor = new HistoryMonitor(
-      options.nodes,
-      options.genesis.current,
-      options.monitoredBlockCount,
-    );
+    this.#generationMonitor = new GenerationMonitor(options.nodes);
+    this.#monitor = new HistoryMonitor(options.genesis.current, options.monitoredBlockCount);
   }
 
-  async runStep(view: ContractView): Promise<void> {
+  /** With `needsNewBlock`, a step that has nothing to send sends a call without effect. */
+  async runStep(view: ContractView, needsNewBlock = false): Promise<void> {
     const { nodes, sender } = this.options;
     const { kind, latestEpoch, trustedAtMs, renewalTimeMs } = await this.#checkContract(view);
     // A step that fails in `#checkContract` asks no node, and must not discard their responses.
     for (const node of nodes)
       if (node instanceof TimeLimitedNode) node.startStep(this.#monitor.hasUnfinishedSearch(node));
+    await this.#generationMonitor.checkExcludedNodes();
+    let proofs = await this.#fetchProofs(view, kind, latestEpoch);
+    if (proofs.report !== undefined && (await this.#dropDiscardedHistories()))
+      proofs = await this.#fetchProofs(view, kind, latestEpoch);
+    const { report, extensions, checkpoints } = proofs;
+    if (report !== undefined) {
+      // No other provider may delay the report.
+      void logConflict(view, report, this.options.otherRpcs ?? []);
+      return sender.sendCall(view, report, "report");
+    }
+    const extension = selectUndisputedExtension(extensions);
+    if (extension !== undefined) return this.#sendHandoffs(view, extension);
+    // Checkpoints keep the contract alive while a handoff is overdue.
+    const isRenewal = (timeMs: number) =>
+      timeMs > trustedAtMs && Math.max(timeMs, Date.now()) > renewalTimeMs;
+    const call =
+      (await selectValid(
+        view,
+        await this.#listCheckpointCalls(view, kind, checkpoints, isRenewal),
+      )) ?? (needsNewBlock ? CALL_WITHOUT_EFFECT : await buildBlockTrigger(view));
+    if (call !== undefined) await sender.sendCall(view, call, "update");
+  }
+
+  /** Asks every included node, and returns a valid report if their proofs show a conflict. */
+  async #fetchProofs(view: ContractView, kind: ContractKind, latestEpoch: number) {
+    const nodes = this.#generationMonitor.listIncludedNodes();
     const getUrl = (node: NodeClient) => node.url;
     const [extensions, checkpoints, historyReports] = await Promise.all([
       collectResults(nodes, getUrl, (node) => this.#fetchExtension(view, node, latestEpoch)),
       collectResults(nodes, getUrl, (node) => this.#fetchCheckpoint(node, latestEpoch)),
-      this.#monitor.findReports(view, latestEpoch),
+      this.#monitor.findReports(view, nodes, latestEpoch),
     ]);
     const logReports = await this.#checkpointMonitor.findReports(
       view,
@@ -125,21 +173,20 @@ export class Relayer {
         ...(await listCheckpointReports(checkpoints, latestEpoch)),
         ...logReports,
       ])) ?? (await findExtensionReport(view, extensions));
-    if (report !== undefined) {
-      logEvent("conflict", { call: report.functionName, arguments: report.args });
-      return sender.sendCall(view, report, "report");
+    return { report, extensions, checkpoints };
+  }
+
+  /** Returns whether a node or a checkpoint of an earlier step may be of a discarded history. */
+  async #dropDiscardedHistories(): Promise<boolean> {
+    let hasDropped = await this.#generationMonitor.excludeDiscardedNodes();
+    const firstTrustedEpoch = this.#generationMonitor.getFirstTrustedEpoch();
+    const isDiscarded = (node: NodeClient, epoch: number) =>
+      this.#generationMonitor.isExcluded(node) || epoch < firstTrustedEpoch;
+    for (const [node, { message }] of this.#deferredCheckpoints) {
+      if (isDiscarded(node, decodeCheckpoint(message).epoch))
+        hasDropped = this.#deferredCheckpoints.delete(node);
     }
-    const extension = selectUndisputedExtension(extensions);
-    if (extension !== undefined) return this.#sendHandoffs(view, extension);
-    // Checkpoints keep the contract alive while a handoff is overdue.
-    const isRenewal = (timeMs: number) =>
-      timeMs > trustedAtMs && Math.max(timeMs, Date.now()) > renewalTimeMs;
-    const call =
-      (await selectValid(
-        view,
-        await this.#listCheckpointCalls(view, kind, checkpoints, isRenewal),
-      )) ?? (await buildBlockTrigger(view));
-    if (call !== undefined) await sender.sendCall(view, call, "update");
+    return this.#checkpointMonitor.dropCheckpoints(isDiscarded) || hasDropped;
   }
 
   /**
@@ -304,7 +351,7 @@ async function buildBlockTrigger(view: ContractView): Promise<ContractCall | und
     view.rpc.getBlock({ blockTag: "pending" }),
   ]);
   const idleTimeMs = 1000 * Number(pending.timestamp - newest.timestamp);
-  return idleTimeMs > MAX_CLOCK_DRIFT_MS / 2 ? { functionName: "progress", args: [] } : undefined;
+  return idleTimeMs > MAX_CLOCK_DRIFT_MS / 2 ? CALL_WITHOUT_EFFECT : undefined;
 }
 
 function areMessagesDifferent(first: SignedMessage, second: SignedMessage | undefined): boolean {

@@ -20,7 +20,12 @@ export class Worker {
   evmChainId: number | undefined;
   /** A successful step clears it. */
   fatalError: FatalError | undefined;
+  /** The time since which `fatalError` has been set. */
+  fatalTimeMs = Infinity;
+  /** The time of the last successful step at a new block. */
   progressTimeMs = performance.now();
+  /** The time of the last successful step. */
+  stepTimeMs = -Infinity;
   #blockNumber: bigint | undefined;
   #view: ContractView | undefined;
   #blockAttemptCount = 0;
@@ -39,17 +44,21 @@ export class Worker {
     return this.#view;
   }
 
-  async runStep(): Promise<void> {
+  async runStep(needsNewBlock: boolean): Promise<void> {
     this.#blockAttemptCount++;
     try {
       this.evmChainId ??= await this.rpc.getChainId();
       const view = this.#selectView(await this.rpc.getBlockNumber({ cacheTime: 0 }));
       const { blockNumber } = view;
-      await this.relayer.runStep(view);
+      await this.relayer.runStep(view, needsNewBlock);
       if (blockNumber !== this.#blockNumber) this.progressTimeMs = performance.now();
       [this.#blockNumber, this.fatalError] = [blockNumber, undefined];
+      [this.stepTimeMs, this.fatalTimeMs] = [performance.now(), Infinity];
     } catch (error) {
-      if (error instanceof FatalError) this.fatalError = error;
+      if (error instanceof FatalError) {
+        this.fatalError = error;
+        this.fatalTimeMs = Math.min(this.fatalTimeMs, performance.now());
+      }
       logFailure(this.rpc.name, error);
     }
   }
@@ -64,15 +73,24 @@ function logChainIdMismatch({ rpc, evmChainId }: Worker, workers: Worker[]): voi
   );
 }
 
-/** Throws a worker's `FatalError` once every other worker has one too or has stalled. */
+/**
+ * Throws a worker's `FatalError` once every other worker has one too or has stalled. A provider of a
+ * network without empty blocks looks like one that has stopped, so its worker then requests a block.
+ */
 export async function runWorkers(workers: Worker[], pollIntervalMs: number): Promise<void> {
-  const isWorking = ({ fatalError, progressTimeMs }: Worker) =>
-    fatalError === undefined &&
-    performance.now() - progressTimeMs < STALL_TIMEOUT_MS + 2 * pollIntervalMs;
+  const getFatalTimeMs = () => Math.min(...workers.map(({ fatalTimeMs }) => fatalTimeMs));
+  const isWorking = ({ fatalError, progressTimeMs, stepTimeMs }: Worker) => {
+    const timeMs = Math.max(progressTimeMs, Math.min(stepTimeMs, getFatalTimeMs()));
+    return (
+      fatalError === undefined && performance.now() - timeMs < STALL_TIMEOUT_MS + 2 * pollIntervalMs
+    );
+  };
+  const needsNewBlock = ({ progressTimeMs }: Worker) =>
+    performance.now() - Math.max(progressTimeMs, getFatalTimeMs()) > STALL_TIMEOUT_MS / 2;
   const shutdown = new AbortController();
   const runWorker = async (worker: Worker) => {
     for (;;) {
-      await worker.runStep();
+      await worker.runStep(needsNewBlock(worker));
       logChainIdMismatch(worker, workers);
       if (worker.fatalError && !workers.some(isWorking)) throw worker.fatalError;
       await setTimeout(pollIntervalMs, undefined, { signal: shutdown.signal });
