@@ -28,6 +28,11 @@ class Slot {
     return this.result === undefined && this.#errors?.get(node)?.retryable !== false;
   }
 
+  /** Whether the transaction has a result, or only waits for the other nodes after a refusal. */
+  isAnswered(): boolean {
+    return this.result !== undefined || this.getLastError()?.retryable === false;
+  }
+
   /** Returns the last refusal, which explains more than a retryable error. */
   getLastError(): ApiError | undefined {
     const errors = [...(this.#errors?.values() ?? [])];
@@ -112,15 +117,23 @@ export async function submitBatches(
   const slots = transactions.map((transaction) => new Slot(transaction));
   // The workers share this iterator, so each batch goes to one of them.
   const batches = splitBatches(slots);
-  const runWorker = async () => {
-    for (const batch of batches) {
-      await pool
+  const submissions: Promise<unknown>[] = [];
+  // A refused transaction may wait for an unavailable node until the timeout, so it holds no worker.
+  const submitUntilAnswered = (batch: Slot[]) =>
+    new Promise<void>((resolve) => {
+      const submission = pool
         .runSubmission(batch.length, (node, window) =>
-          sendOpenSlots(batch, node, window, nodeCount),
+          sendOpenSlots(batch, node, window, nodeCount).finally(() => {
+            if (batch.every((slot) => slot.isAnswered())) resolve();
+          }),
         )
         .catch((error: unknown) => batch.map((slot) => slot.markUnknown(error as Error)));
-    }
+      submissions.push(submission.finally(resolve));
+    });
+  const runWorker = async () => {
+    for (const batch of batches) await submitUntilAnswered(batch);
   };
   await Promise.all(Array.from({ length: MAX_CONCURRENT_BATCHES }, runWorker));
+  await Promise.all(submissions);
   return slots.map((slot) => slot.result ?? slot.markUnknown(new Error("no node has responded")));
 }

@@ -139,6 +139,22 @@ test("each transaction of a batch fails as a single submission would", async (co
   ]);
 });
 
+test("refused transactions that wait for an unavailable node delay no later batch", async (context) => {
+  const transactionCount = 9000;
+  let [receivedCount, isAvailable] = [0, false];
+  const refuseSome = (nonce: number) => (nonce % 1000 === 0 ? "unknown_account" : undefined);
+  const urls = [
+    await startNode(context, (nonce) => {
+      isAvailable ||= ++receivedCount >= transactionCount;
+      return refuseSome(nonce);
+    }),
+    await startNode(context, (nonce) => (isAvailable && refuseSome(nonce) ? "expired" : "stale")),
+  ];
+  const results = await createClient(urls).submitBatch(buildTransactions(transactionCount));
+  const failures = summarizeResults(results).filter((result) => typeof result === "string");
+  assert.deepEqual(failures, Array(9).fill("ApiError expired"));
+});
+
 test("a transaction that cannot be encoded does not affect the others", async (context) => {
   const client = createClient([await startNode(context, () => undefined)]);
   const transactions = buildTransactions(4).map((transaction, index) =>
