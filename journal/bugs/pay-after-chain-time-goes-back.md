@@ -10,11 +10,36 @@ Submitting the lost transactions again would avoid the wait only while they are 
 
 **Cost.** One sync each minute, and after such a recovery a wait as long as the clocks' error.
 
-**What remains,** from reading. Both need the same clock fault and a recovery with a loss, and a client cannot revoke a signature:
-
-- A copy of the journal from before the lost run lacks the period.
-- If the lost run signed a row in two periods because its first transaction expired, both become valid again. The first is in no log, so only a node that received it can replay it.
-
-Only signatures that cover the generation would remove these, which changes every wallet.
-
 **Tests.** `the_signed_expiry_outlasts_a_recovery_and_a_damaged_line` and `no_row_is_signed_while_a_transaction_of_a_later_period_can_commit`.
+
+## An old copy of the journal, and rows with two signatures
+
+Two cases remained from reading. A copy of the journal from before the lost run lacks the period. And if the lost run signed a row in two periods, both transactions become valid again.
+The first was then reproduced on processes, with the validators' clocks 130 s ahead: the recipient got 20 instead of 10.
+
+**Fix.** The payer's clock is a second record that no restore takes back.
+
+1. No run signs in a period that its clock has not reached. So every period that any run has signed has begun, and a row has a second transaction only once the first has expired by that clock.
+2. After a recovery, no run signs in a period that its clock had passed when the run saw that recovery. So it signs in no earlier period than any lost run.
+
+The second bound is not saved, since a clock that is a year ahead for one run would then block the journal for a year. The journal's format is unchanged. The same script now gives 10.
+
+**Cost.** `pay` exits with 6 while chain time is a period ahead of its clock, or after a recovery more than a period behind. A smaller difference delays it by that much in each period.
+
+**Test.** `the_local_clock_bounds_the_periods_of_a_journal_without_records`, and the control of the script below.
+
+## Open: the payer's clock was as wrong as the validators'
+
+`known_bugs/payments/pay_twice_after_all_clocks_were_ahead.py` is an expected failure. From reading, a recovered chain whose clocks are behind also revives both transactions of a row that was signed twice.
+
+**No client can fix it.** Take two executions with the same old journal, the same recovered chain and the same clocks from the recovery on. In the first, nothing ran on the lost history. In the second,
+all clocks were ahead by some time, and a run signed a row. The payer must pay in the first, and receives the same inputs in the second. There, the lost transaction has another id for every
+offset but one period's, and commits once chain time reaches it. Two transactions that are already signed need no client at all.
+
+**A change of the protocol can,** and none was built:
+
+| Option | Obstacle |
+| --- | --- |
+| The generation in the high bits of `expires_at_ms`, or in a new action | Released verifiers and the contract would refuse such an entry |
+| The generation in the nonce | 64 bits do not hold a row, a generation and enough random bits to tell two journals apart |
+| An optional signature that covers the generation, marked by the free bit `0x40` | The best one, and it changes no wallet. But a signature's validity would depend on the state. The API's verifier, the signature cache, the leader's queue and the votes would all have to follow a change of generation. It needs a protocol version |

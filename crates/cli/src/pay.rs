@@ -148,11 +148,11 @@ impl Pay {
         let status = self.nodes.query(NodeClient::get_status).await?;
         let genesis_hash = status.genesis_hash.context("the node's status lacks genesis_hash")?;
         self.nodes.set_default_genesis_hash(genesis_hash);
-        let mut reader = ChainReader(self.nodes.select_chain()?);
+        let mut reader = ChainReader::new(self.nodes.select_chain()?);
         if self.dry_run {
             let state = reader.fetch_state(&sender).await?;
             let cost = Cost::new(file.payments.iter(), &state);
-            let account_fee_count = cost.count_new_accounts(&reader).await?;
+            let account_fee_count = cost.count_new_accounts(&mut reader).await?;
             return output.print_result(&json!({
                 "row_count": row_count,
                 "total_with_fees": cost.check_balance(account_fee_count)?,

@@ -1,7 +1,7 @@
 //! What the rows of a file cost, with their fees.
 //!
 //! With an account fee, that takes a look-up of each recipient, which a payment skips if the
-//! balance covers that fee for all of them.
+//! balance covers that fee for all that no earlier look-up has found.
 
 use std::collections::BTreeSet;
 
@@ -58,19 +58,21 @@ impl<'a> Cost<'a> {
     }
 
     /// Returns the number of rows that would pay the account fee.
-    pub async fn count_new_accounts(&self, reader: &ChainReader) -> Result<usize, ClientError> {
+    pub async fn count_new_accounts(&self, reader: &mut ChainReader) -> Result<usize, ClientError> {
         match self.recipients.is_empty() {
             true => Ok(0),
-            false => reader.count_new_accounts(&self.recipients).await,
+            false => reader.count_new_accounts(&self.recipients, self.state).await,
         }
     }
 
     /// Returns why the balance is too low. It looks the recipients up only if that decides the result.
     pub async fn find_shortage(
         &self,
-        reader: &ChainReader,
+        reader: &mut ChainReader,
     ) -> Result<Option<anyhow::Error>, ClientError> {
-        match [0, self.recipients.len()].map(|count| self.check_balance(count)) {
+        match [0, reader.count_unknown_accounts(&self.recipients)]
+            .map(|count| self.check_balance(count))
+        {
             [Ok(_), Err(_)] => Ok(self.check_balance(self.count_new_accounts(reader).await?).err()),
             [lower_bound, _] => Ok(lower_bound.err()),
         }

@@ -72,6 +72,8 @@ pub struct Journal {
     path: PathBuf,
     file: File,
     pub plan: Arc<Plan>,
+    /// No entry of the plan precedes this cursor.
+    pub start: Cursor,
     cursor: Cursor,
     /// For each row, its entry below `cursor`.
     entries: Vec<Option<RowEntry>>,
@@ -118,6 +120,7 @@ impl Journal {
             path: path.into(),
             file,
             plan: Arc::new(plan),
+            start,
             cursor: start,
             entries,
             signed_expiry_ms: 0,

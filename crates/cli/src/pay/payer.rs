@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use handoff_client::api::{ErrorCode, MAX_BATCH_SIZE};
-use handoff_client::{Client, ClientError, SubmitError};
+use handoff_client::{Client, ClientError, SubmitError, get_unix_time_ms};
 use handoff_crypto::SigningKey;
 use handoff_types::SigningDomain;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -28,7 +28,7 @@ use crate::output::print_progress;
 const MAX_CONCURRENT_BATCHES: usize = 8;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// The run ends after this long without a new result. It exceeds the longest period.
-const STALL_TIMEOUT: Duration = Duration::from_secs(90);
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// Returns whether the nodes would repeat `error` for another transaction of the same row.
 fn is_refusal(error: &SubmitError) -> bool {
@@ -114,6 +114,8 @@ pub struct Payer {
     progress: Progress,
     /// Every transaction that any run has signed expires by this time. `None` means that it is unknown.
     last_expiry_ms: Option<u64>,
+    /// The present generation, and the local time by which this run had seen it.
+    generation_time_ms: Option<(u64, u64)>,
 }
 
 impl Payer {
@@ -121,7 +123,15 @@ impl Payer {
         let (entry_count, now) = (journal.count_entries(), Instant::now());
         let progress = Progress { entry_count, changed_at: now, printed_at: now };
         let (submitter, refusals) = (Arc::new(submitter), BTreeMap::new());
-        Self { journal, refusals, reader, submitter, progress, last_expiry_ms: None }
+        Self {
+            journal,
+            refusals,
+            reader,
+            submitter,
+            progress,
+            last_expiry_ms: None,
+            generation_time_ms: None,
+        }
     }
 
     pub async fn pay_rows(&mut self) -> Ending {
@@ -151,22 +161,39 @@ impl Payer {
         }
     }
 
+    /// Returns an upper bound on the expiries that a run may have signed before the last recovery, also
+    /// with another copy of the journal.
+    fn compute_min_expiry_ms(&mut self) -> u64 {
+        let (generation, signed_expiry_ms) =
+            (self.journal.get_cursor().generation, self.journal.get_signed_expiry_ms());
+        if generation == self.journal.start.generation {
+            return signed_expiry_ms;
+        }
+        self.generation_time_ms.take_if(|(known, _)| *known != generation);
+        let (_, time_ms) = *self.generation_time_ms.get_or_insert((generation, get_unix_time_ms()));
+        signed_expiry_ms.max(self.journal.plan.compute_expiry_ms(time_ms))
+    }
+
     async fn run_round(&mut self) -> Result<Option<Ending>> {
         let state = self.reader.update_journal(&mut self.journal).await?;
+        let min_expiry_ms = self.compute_min_expiry_ms();
         let (plan, entries) = (self.journal.plan.clone(), self.journal.get_entries());
         if !entries.contains(&None) {
             return Ok(Some(Ending::Settled(None)));
         }
         let (time_ms, log_size) = (state.account.timestamp_ms, state.account.log_size);
         let expires_at_ms = plan.compute_expiry_ms(time_ms);
-        if let Some(delay_ms @ 1..) = self.journal.get_signed_expiry_ms().checked_sub(expires_at_ms)
-        {
-            let delay_s = (delay_ms.saturating_sub(plan.period_ms.get()) + expires_at_ms - time_ms)
-                .div_ceil(1000);
-            anyhow::bail!(
-                "chain time has gone back since this journal's last run, whose transactions can still \
-                 commit. To pay no row twice, the open rows must wait for {delay_s} s of chain time"
+        if expires_at_ms < min_expiry_ms {
+            let delay_ms = plan.compute_start_ms(min_expiry_ms).saturating_sub(time_ms);
+            anyhow::ensure!(
+                delay_ms <= plan.period_ms.get(),
+                "chain time is behind this journal's last run or this machine's clock, so \
+                 transactions from before a recovery may still commit. To pay no row twice, the open \
+                 rows must wait for {} s of chain time",
+                delay_ms.div_ceil(1000)
             );
+            sleep(Duration::from_millis(delay_ms)).await;
+            return Ok(None);
         }
         let remaining_time = Duration::from_millis(expires_at_ms - time_ms);
         let iter_rows = || (0..entries.len()).filter(|index| !self.refusals.contains_key(index));
@@ -176,7 +203,7 @@ impl Payer {
             entries[*index].as_ref().is_none_or(|entry| entry.commit.position.0 >= log_size)
         });
         let cost = Cost::new(unbooked_rows.map(|index| &plan.payments[index]), &state);
-        let shortage = cost.find_shortage(&self.reader).await?;
+        let shortage = cost.find_shortage(&mut self.reader).await?;
         if open_rows.is_empty() || shortage.is_some() {
             if time_ms >= *self.last_expiry_ms.get_or_insert(expires_at_ms) {
                 return Ok(Some(Ending::Settled(shortage)));
@@ -186,6 +213,19 @@ impl Payer {
                  transactions have expired"
             ));
             sleep(remaining_time).await;
+            return Ok(None);
+        }
+        let local_time_ms = get_unix_time_ms();
+        if plan.compute_expiry_ms(local_time_ms) < expires_at_ms {
+            let lead_ms = time_ms - local_time_ms;
+            anyhow::ensure!(
+                lead_ms < plan.period_ms.get(),
+                "chain time is {} s ahead of this machine's clock. Correct the wrong clocks, since \
+                 a transaction that is signed now could pay its row twice after a recovery",
+                lead_ms / 1000
+            );
+            sleep(Duration::from_millis(plan.compute_start_ms(expires_at_ms) - local_time_ms))
+                .await;
             return Ok(None);
         }
         self.journal.record_expiry(expires_at_ms)?;

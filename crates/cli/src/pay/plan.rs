@@ -8,6 +8,8 @@
 //!
 //! A recovery with a loss can take chain time back, which makes the transactions of later periods valid
 //! again. So the journal records each period before its first signature, and no run signs in an earlier one.
+//! An old copy of the journal lacks those records, so the local clock bounds the periods too: no run signs
+//! in a period that this clock has not reached, and after a recovery none signs in one that it had passed.
 
 use std::num::NonZeroU64;
 
@@ -33,6 +35,11 @@ impl Plan {
     pub fn compute_expiry_ms(&self, chain_time_ms: u64) -> u64 {
         let period_index = chain_time_ms.saturating_sub(self.started_at_ms) / self.period_ms;
         self.started_at_ms + (period_index + 1) * self.period_ms.get()
+    }
+
+    /// Returns the start of the period that ends at `expiry_ms`.
+    pub fn compute_start_ms(&self, expiry_ms: u64) -> u64 {
+        expiry_ms.saturating_sub(self.period_ms.get())
     }
 
     pub fn build_body(&self, row_index: usize, expires_at_ms: u64) -> TransactionBody {

@@ -8,8 +8,11 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use handoff_client::api::{AccountInfo, Cursor, MAX_PAGE_SIZE};
 use handoff_client::{ClientError, NodeClient};
 use handoff_types::{AccountId, Amount, Position};
+use tokio::time::{Instant, sleep};
 
 use super::journal::{Journal, Record, RowEntry};
+use super::payer::STALL_TIMEOUT;
+use crate::checkpoint_wait::RETRY_INTERVAL;
 use crate::nodes::NodeList;
 use crate::output::print_progress;
 
@@ -18,26 +21,37 @@ const UNUSED_POSITION: Position = Position(1 << 62);
 /// Each look-up waits for a read barrier, and takes one connection.
 const MAX_CONCURRENT_LOOKUPS: usize = 64;
 
-/// The sender's account and the fee after a read barrier.
+/// The sender's account and the fees after a read barrier. A fee is the highest of the present and the
+/// scheduled ones, since a handoff can come before any transaction commits.
 pub struct ChainState {
     pub account: AccountInfo,
     pub fee: Amount,
     /// What a transfer to a new account pays instead, if that is more.
     pub account_fee: Option<Amount>,
+    /// Whether a transfer to a new account pays more already.
+    has_account_fee: bool,
     pub max_expiry_ms: u64,
 }
 
-pub struct ChainReader(pub NodeList);
+pub struct ChainReader {
+    nodes: NodeList,
+    /// The recipients that a look-up has found. Only a recovery removes an account.
+    existing_accounts: BTreeSet<AccountId>,
+}
 
 impl ChainReader {
+    pub fn new(nodes: NodeList) -> Self {
+        Self { nodes, existing_accounts: BTreeSet::new() }
+    }
+
     /// The node that responds is asked first afterwards, so that a silent one delays only one request.
     async fn query_nodes<T>(
         &mut self,
         request: impl AsyncFn(&NodeClient) -> Result<T, ClientError>,
     ) -> Result<T, ClientError> {
         let request = async |node: &NodeClient| Ok((request(node).await?, node.clone()));
-        let (response, responder) = self.0.query(request).await?;
-        self.0.0.sort_by_key(|node| node.get_url() != responder.get_url());
+        let (response, responder) = self.nodes.query(request).await?;
+        self.nodes.0.sort_by_key(|node| node.get_url() != responder.get_url());
         Ok(response)
     }
 
@@ -47,29 +61,56 @@ impl ChainReader {
         };
         let (account, governance) = self.query_nodes(fetch_both).await?;
         let parameters = governance.parameters;
+        let (mut fee, mut account_fee) = (parameters.transaction_fee, governance.account_fee);
+        for scheduled in governance.scheduled_parameters {
+            fee = fee.max(scheduled.parameters.transaction_fee);
+            account_fee = account_fee.max(Some(scheduled.parameters.account_fee));
+        }
+        let account_fee = account_fee.filter(|account_fee| *account_fee > fee);
         Ok(ChainState {
             account,
-            fee: parameters.transaction_fee,
-            account_fee: governance.account_fee,
+            fee,
+            account_fee,
+            has_account_fee: governance.account_fee.is_some(),
             max_expiry_ms: parameters.max_expiry_ms,
         })
     }
 
+    /// Returns how many of `recipients` no look-up has found.
+    pub fn count_unknown_accounts(&self, recipients: &BTreeSet<AccountId>) -> usize {
+        recipients.difference(&self.existing_accounts).count()
+    }
+
     /// Returns how many of `recipients` do not exist, so that a transfer to them pays the account fee.
     pub async fn count_new_accounts(
-        &self,
+        &mut self,
         recipients: &BTreeSet<AccountId>,
+        state: &ChainState,
     ) -> Result<usize, ClientError> {
-        print_progress(format_args!("looking up {} recipients", recipients.len()));
-        let fetch_account =
-            async |account| self.0.query(async |node| node.get_account(account).await).await;
-        let accounts =
-            stream::iter(recipients).map(fetch_account).buffer_unordered(MAX_CONCURRENT_LOOKUPS);
-        accounts
-            .try_fold(0, async |count, account| {
-                Ok(count + usize::from(account.account_fee.is_some()))
-            })
-            .await
+        let Self { nodes, existing_accounts } = self;
+        let unknown = Vec::from_iter(recipients.difference(existing_accounts).copied());
+        print_progress(format_args!("looking up {} recipients", unknown.len()));
+        let fetch_account = async |account| {
+            let deadline = Instant::now() + STALL_TIMEOUT;
+            loop {
+                let result = nodes.query(async |node| node.get_account(&account).await).await;
+                match result.as_ref().err().and_then(ClientError::get_retry_after) {
+                    Some(delay) if delay < deadline - Instant::now() => {
+                        sleep(delay.max(RETRY_INTERVAL)).await
+                    }
+                    _ => return result.map(|info| (account, info)),
+                }
+            }
+        };
+        let mut accounts =
+            stream::iter(unknown).map(fetch_account).buffer_unordered(MAX_CONCURRENT_LOOKUPS);
+        while let Some((account, info)) = accounts.try_next().await? {
+            // The response has no `account_fee` either while that fee is only scheduled.
+            if info.account_fee.is_none() && (state.has_account_fee || info.balance.0 > 0) {
+                existing_accounts.insert(account);
+            }
+        }
+        Ok(recipients.difference(existing_accounts).count())
     }
 
     /// Returns the present generation, with the position from which recoveries have replaced the log
@@ -107,6 +148,9 @@ impl ChainReader {
         let (cursor, entry_count) = (journal.get_cursor(), journal.count_entries());
         // The pages below name this generation, so a node of a discarded history refuses them.
         let Cursor { position, generation } = self.fetch_generation(cursor.generation).await?;
+        if generation != cursor.generation {
+            self.existing_accounts.clear();
+        }
         let cursor = Cursor { position: position.min(cursor.position), generation };
         journal.append_record(&Record { cursor, entries: Vec::new(), signed_expiry_ms: None })?;
         let lost_count = entry_count - journal.count_entries();
@@ -115,6 +159,19 @@ impl ChainReader {
                 "a recovery has replaced the log from position {position}, and with it the entries \
                  of {lost_count} rows, which are open again"
             ));
+        }
+        // A generation that is no ancestor resumes from position 0, which the nodes may have pruned.
+        if cursor.position < journal.start.position {
+            let shared = self.fetch_generation(journal.start.generation).await?;
+            let position = shared.position.min(journal.start.position);
+            if shared.generation == generation && position > cursor.position {
+                let cursor = Cursor { position, generation };
+                journal.append_record(&Record {
+                    cursor,
+                    entries: Vec::new(),
+                    signed_expiry_ms: None,
+                })?;
+            }
         }
         while journal.get_entries().contains(&None)
             && journal.get_cursor().position.0 < state.account.log_size

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::process::Stdio;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use handoff_client::api::Cursor;
-use handoff_client::{get_unix_time_ms, sign_action};
+use handoff_client::{NodeClient, get_unix_time_ms, sign_action};
 use handoff_crypto::SigningKey;
 use handoff_devnet::Signal;
 use handoff_node::files::{OwnerKeyFile, PassphraseSource};
@@ -20,6 +22,7 @@ use tokio::sync::watch;
 
 use crate::cluster::{Cluster, KEYS, retry_request, wait_until};
 use crate::command::{assert_failure, build_command, run_command};
+use crate::governance::pass_proposal;
 use crate::recovery::{
     back_up_nodes, format_apply_command, kill_nodes, plan_recovery, restore_backups, resume_chain,
     start_nodes,
@@ -47,8 +50,12 @@ impl Fixture {
     }
 
     async fn start_with_max_expiry(row_count: usize, max_expiry_ms: u64) -> Result<Self> {
-        let parameters =
-            Parameters { transaction_fee: Amount(FEE), max_expiry_ms, ..Default::default() };
+        Self::start_with_parameters(row_count, Parameters { max_expiry_ms, ..Default::default() })
+            .await
+    }
+
+    async fn start_with_parameters(row_count: usize, parameters: Parameters) -> Result<Self> {
+        let parameters = Parameters { transaction_fee: Amount(FEE), ..parameters };
         let cluster = Cluster::start_with_parameters(parameters).await?;
         let root = cluster.directory.path();
         run_command(root, "keys generate-owner --output hot.key", 0).await?;
@@ -112,6 +119,22 @@ impl Fixture {
         let mut command = build_command(self.get_root(), &self.format_arguments(journal_name));
         command.arg("--json").stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
         command
+    }
+
+    /// Returns the first line of a journal that is like `journal_name`, but has other nonces.
+    fn copy_header(&self, journal_name: &str) -> Result<Value> {
+        let text = std::fs::read_to_string(self.get_root().join(journal_name))?;
+        let first_line = text.lines().next().and_then(|line| line.split_once(' '));
+        let mut header: Value =
+            serde_json::from_str(first_line.context("the journal is empty")?.1)?;
+        header["plan"]["first_nonce"] = json!(Nonce(0));
+        Ok(header)
+    }
+
+    fn write_journal(&self, journal_name: &str, values: &[&Value]) -> Result<()> {
+        let lines = values.iter().map(|value| value.to_string());
+        let lines = lines.map(|line| format!("{:08x} {line}\n", crc32fast::hash(line.as_bytes())));
+        Ok(std::fs::write(self.get_root().join(journal_name), String::from_iter(lines))?)
     }
 
     /// Repeats the command after exit code 4, and returns the result of each row.
@@ -349,19 +372,166 @@ async fn no_row_is_signed_while_a_transaction_of_a_later_period_can_commit() -> 
     fixture.run_pay_command("journal", 0).await?;
 
     // The rows of this journal were signed a day ahead, on a history that a recovery has discarded.
-    let text = std::fs::read_to_string(fixture.get_root().join("journal"))?;
-    let first_line = text.lines().next().and_then(|line| line.split_once(' '));
-    let mut header: Value = serde_json::from_str(first_line.context("the journal is empty")?.1)?;
-    header["plan"]["first_nonce"] = json!(Nonce(0));
+    let header = fixture.copy_header("journal")?;
     let (start, signed_expiry_ms) = (&header["start"], get_unix_time_ms() + 86_400_000);
     let record =
         json!([start, { "cursor": start, "entries": [], "signed_expiry_ms": signed_expiry_ms }]);
-    let lines = [&header, &record].map(Value::to_string);
-    let lines = lines.map(|line| format!("{:08x} {line}\n", crc32fast::hash(line.as_bytes())));
-    std::fs::write(fixture.get_root().join("lost"), lines.concat())?;
+    fixture.write_journal("lost", &[&header, &record])?;
 
     let results = fixture.run_pay_command("lost", 6).await?;
     assert_eq!(Vec::from_iter(results.iter().map(|result| &result["status"])), ["unknown"; 5]);
     assert_eq!(fixture.fetch_balance().await?, fixture.get_cost());
+    Ok(())
+}
+
+/// Returns the URL of a proxy of `node` that adds `offset_ms` to the chain time in each response.
+async fn start_time_proxy(node: &NodeClient, offset_ms: i64) -> Result<String> {
+    const FIELD: &[u8] = b"\"timestamp_ms\":";
+    const DIGIT_COUNT: usize = 13;
+    let forward_connection = move |mut client: TcpStream, address: String| async move {
+        let mut server = TcpStream::connect(address).await?;
+        let ((mut client_reader, mut client_writer), (mut server_reader, mut server_writer)) =
+            (client.split(), server.split());
+        let forward_responses = async {
+            let mut buffer = vec![0; 1 << 16];
+            while let length @ 1.. = server_reader.read(&mut buffer).await? {
+                let bytes = &mut buffer[..length];
+                if let Some(index) = bytes.windows(FIELD.len()).position(|window| window == FIELD)
+                    && let Some(digits) = bytes[index + FIELD.len()..].get_mut(..DIGIT_COUNT)
+                {
+                    let time_ms = str::from_utf8(digits)?.parse::<i64>()? + offset_ms;
+                    digits.copy_from_slice(time_ms.to_string().as_bytes());
+                }
+                client_writer.write_all(bytes).await?;
+            }
+            anyhow::Ok(())
+        };
+        tokio::select! {
+            result = forward_responses => result,
+            result = tokio::io::copy(&mut client_reader, &mut server_writer) => Ok(result.map(drop)?),
+        }
+    };
+    let (listener, address) =
+        (TcpListener::bind("127.0.0.1:0").await?, node.get_url().replace("http://", ""));
+    let url = format!("http://{}", listener.local_addr()?);
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(forward_connection(client, address.clone()));
+        }
+    });
+    Ok(url)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_local_clock_bounds_the_periods_of_a_journal_without_records() -> Result<()> {
+    let fixture = Fixture::start_with_max_expiry(5, 300_000).await?;
+    fixture.fund_sender(2 * fixture.get_cost()).await?;
+    fixture.run_pay_command("journal", 0).await?;
+    let mut header = fixture.copy_header("journal")?;
+    header["plan"]["started_at_ms"] = json!(get_unix_time_ms() - 3_600_000);
+    let assert_refusal = async |offset_ms, expected_message| {
+        fixture.write_journal("old", &[&header])?;
+        let url = start_time_proxy(fixture.cluster.get_node(0), offset_ms).await?;
+        let arguments = format!("pay rows.csv --journal old --owner-key hot.key --node {url}");
+        assert_failure(fixture.get_root(), &arguments, 6, expected_message).await?;
+        let text = std::fs::read_to_string(fixture.get_root().join("old"))?;
+        assert!(!text.contains("signed_expiry_ms"), "{text}");
+        anyhow::Ok(())
+    };
+    assert_refusal(130_000, "ahead of this machine's clock").await?;
+
+    let cluster = &fixture.cluster;
+    back_up_nodes(cluster).await?;
+    cluster.local.stop_nodes().await?;
+    restore_backups(&cluster.nodes)?;
+    let plan = plan_recovery(cluster, &[]).await?;
+    resume_chain(cluster, &format!("{} --accept-loss", format_apply_command(&plan))).await?;
+    assert_refusal(-130_000, "chain time is behind").await?;
+    assert_eq!(fixture.fetch_balance().await?, fixture.get_cost());
+    fixture.run_pay_command("old", 0).await?;
+    assert_eq!(fixture.fetch_balance().await?, 0);
+    Ok(())
+}
+
+/// Returns the URL of a proxy of `node` that refuses the first look-up of the recipient as overloaded.
+async fn start_limiting_proxy(node: &NodeClient) -> Result<String> {
+    let forward_connection =
+        async |mut client: TcpStream, address: String, has_refused: Arc<AtomicBool>| {
+            let mut server = TcpStream::connect(address).await?;
+            let ((mut client_reader, mut client_writer), (mut server_reader, mut server_writer)) =
+                (client.split(), server.split());
+            let forward_requests = async {
+                let (mut buffer, lookup) =
+                    (vec![0; 1 << 16], format!("GET /v1/accounts/{}", get_recipient()));
+                while let length @ 1.. = client_reader.read(&mut buffer).await? {
+                    if buffer[..length].starts_with(lookup.as_bytes())
+                        && !has_refused.swap(true, Ordering::Relaxed)
+                    {
+                        return anyhow::Ok(true);
+                    }
+                    server_writer.write_all(&buffer[..length]).await?;
+                }
+                Ok(false)
+            };
+            let is_refused = tokio::select! {
+                result = forward_requests => result?,
+                _ = tokio::io::copy(&mut server_reader, &mut client_writer) => false,
+            };
+            if is_refused {
+                let body = json!({ "code": "overloaded", "message": "refused", "retryable": true });
+                let response =
+                    format!("HTTP/1.1 429 Too Many Requests\r\nconnection: close\r\n\r\n{body}");
+                client.write_all(response.as_bytes()).await?;
+            }
+            anyhow::Ok(())
+        };
+    let (listener, address) =
+        (TcpListener::bind("127.0.0.1:0").await?, node.get_url().replace("http://", ""));
+    let (url, has_refused) = (format!("http://{}", listener.local_addr()?), Arc::default());
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(forward_connection(client, address.clone(), Arc::clone(&has_refused)));
+        }
+    });
+    Ok(url)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recipient_is_looked_up_once_and_a_rate_limit_only_delays_that() -> Result<()> {
+    let parameters = Parameters { account_fee: Amount(1000), ..Default::default() };
+    let fixture = Fixture::start_with_parameters(5, parameters).await?;
+    fixture.fund_sender(fixture.get_cost()).await?;
+    let url = start_limiting_proxy(fixture.cluster.get_node(0)).await?;
+    let arguments = format!("pay rows.csv --journal journal --owner-key hot.key --node {url}");
+    let output = build_command(fixture.get_root(), &arguments).output().await?;
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(str::from_utf8(&output.stderr)?.matches("looking up").count(), 1, "{output:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_balance_must_cover_a_scheduled_fee_increase() -> Result<()> {
+    let fixture = Fixture::start_with_max_expiry(5, 300_000).await?;
+    fixture.fund_sender(fixture.get_cost()).await?;
+    std::fs::write(fixture.get_root().join("changes.toml"), "transaction_fee = \"7\"")?;
+    pass_proposal(&fixture.cluster, "set-parameters --parameters ../../changes.toml").await?;
+    let arguments = fixture.format_arguments("journal");
+    assert_failure(fixture.get_root(), &arguments, 5, "plus the fees of 35").await
+}
+
+/// A node rewinds the cursor of a generation that is no ancestor to position 0, which it may have pruned.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rewound_journal_reads_no_entry_from_before_its_start() -> Result<()> {
+    let fixture = Fixture::start(5).await?;
+    fixture.fund_sender(2 * fixture.get_cost()).await?;
+    fixture.run_pay_command("journal", 0).await?;
+    let header = fixture.copy_header("journal")?;
+    let record = json!([header["start"], { "cursor": Cursor::default(), "entries": [] }]);
+    fixture.write_journal("rewound", &[&header, &record])?;
+    fixture.run_pay_command("rewound", 0).await?;
+    let text = std::fs::read_to_string(fixture.get_root().join("rewound"))?;
+    let next_line = text.lines().nth(2).and_then(|line| line.split_once(' '));
+    let next_record: Value = serde_json::from_str(next_line.context("no record follows")?.1)?;
+    assert_eq!(next_record[1]["cursor"], header["start"]);
     Ok(())
 }
