@@ -4,11 +4,9 @@ import { spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import fs from "node:fs";
-import http from "node:http";
 import net from "node:net";
 import os from "node:os";
 import path from "node:path";
-import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import {
@@ -355,28 +353,6 @@ async function postJson(url, body) {
     body,
   });
   return { status: response.status, body: await response.json() };
-}
-
-/**
- * Serves JSON-RPC with `handleRequest`, whose `forwardRequest` returns the response of `targetUrl`.
- * @param {string} targetUrl
- * @param {(body: Json, forwardRequest: () => Promise<JsonResponse>) => Promise<JsonResponse>} handleRequest
- */
-export async function startProxy(targetUrl, handleRequest) {
-  const server = http.createServer(async (request, response) => {
-    try {
-      const body = await text(request);
-      const reply = await handleRequest(JSON.parse(body), () => postJson(targetUrl, body));
-      response
-        .writeHead(reply.status, { "content-type": "application/json" })
-        .end(JSON.stringify(reply.body));
-    } catch {
-      response.destroy();
-    }
-  });
-  const port = await allocatePort();
-  await once(server.listen(port, HOST), "listening");
-  return `http://${HOST}:${port}`;
 }
 
 /**

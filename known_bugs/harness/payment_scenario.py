@@ -1,7 +1,7 @@
 """Payment files, backups and recoveries for the scripts about `handoff pay`."""
 
 import json
-import re
+import os
 import shutil
 import subprocess
 from collections.abc import Sequence
@@ -17,7 +17,9 @@ def write_payments(cluster: Cluster, name: str, row_count: int, amount: int = 1)
     )
 
 
-def start_payment(cluster: Cluster, name: str, nodes: Sequence[Node]) -> Process:
+def start_payment(
+    cluster: Cluster, name: str, nodes: Sequence[Node], environment: dict[str, str] | None = None
+) -> Process:
     """Starts `handoff pay` for NAME.csv. Its results go to NAME.jsonl."""
     command: Command = [
         cluster.program,
@@ -31,7 +33,14 @@ def start_payment(cluster: Cluster, name: str, nodes: Sequence[Node]) -> Process
         *(f"--node={node.url}" for node in nodes),
     ]
     with open(cluster.directory / f"{name}.jsonl", "w") as results, open(cluster.directory / f"{name}.log", "w") as log:
-        process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=results, stderr=log, cwd=cluster.directory)
+        process = subprocess.Popen(
+            command,
+            stdin=subprocess.DEVNULL,
+            stdout=results,
+            stderr=log,
+            cwd=cluster.directory,
+            env=os.environ | (environment or {}),
+        )
     cluster.callback(process.wait)
     cluster.callback(process.kill)
     return process
@@ -80,14 +89,3 @@ def recover_from_backups(cluster: Cluster, nodes: Sequence[Node], name: str = "b
     start_nodes(nodes, 120)
     cluster.run_cli("wait", "--epoch", plan["first_trusted_epoch"], "--node", nodes[0].url)
     return plan
-
-
-def vote_for_proposal(cluster: Cluster, nodes: Sequence[Node], *arguments: object) -> Json:
-    for node in nodes[:3]:
-        result = cluster.run_cli("governance", "vote", *arguments, "--owner-key", node.owner_key, "--node", node.url)
-    return result
-
-
-def set_snapshot_interval(node: Node, transaction_count: int) -> None:
-    text = re.sub(r"(?m)^snapshot_interval = .*$", "", node.config.read_text())
-    node.config.write_text(text.replace("[limits]", f"[limits]\nsnapshot_interval = {transaction_count}"))
