@@ -1,7 +1,7 @@
-//! One heap for the block-sized buffers of all threads, in front of the system's allocator.
+//! One heap for the larger buffers of all threads, in front of the system's allocator.
 //!
 //! glibc gives each thread an arena, which keeps its own peak. At a high load, most of those peaks are
-//! buffers of a block's size that live for milliseconds. Fewer arenas would share their locks with threads
+//! blocks, shards and batches that live for milliseconds. Fewer arenas would share their locks with threads
 //! of low priority, and a mapping for each buffer would cost its page faults. This heap has no lock.
 //! `journal/decisions/memory-allocator.md` has the measurements.
 
@@ -10,39 +10,55 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::UnsafeCell;
 use std::mem::MaybeUninit;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-const UNIT_BYTES: usize = 64 << 10;
-/// A buffer is a run of units within one segment, which has one bit for each.
-const SEGMENT_BYTES: usize = UNIT_BYTES * u64::BITS as usize;
-/// The heap keeps at most 128 MiB resident, and only as much as was in use at once.
-const SEGMENT_COUNT: usize = 32;
+const UNIT_BYTES: usize = 8 << 10;
+const UNITS_PER_WORD: usize = u64::BITS as usize;
+/// The heap keeps at most this much resident, and only as much as was in use at once.
+const HEAP_BYTES: usize = 192 << 20;
+const WORD_COUNT: usize = HEAP_BYTES / UNIT_BYTES / UNITS_PER_WORD;
 /// Rounding to units wastes at most a third.
 const MIN_BUFFER_BYTES: usize = 2 * UNIT_BYTES;
+const MAX_BUFFER_BYTES: usize = 4 << 20;
+/// A smaller buffer gets only the first half of the heap, which the tables of a large state fill.
+const MIN_LARGE_BUFFER_BYTES: usize = 128 << 10;
 
 #[repr(align(4096))]
-struct Memory(UnsafeCell<MaybeUninit<[u8; SEGMENT_COUNT * SEGMENT_BYTES]>>);
+struct Memory(UnsafeCell<MaybeUninit<[u8; HEAP_BYTES]>>);
 
 /// A `#[global_allocator]` for a node. It must be a `static`, since its buffers point into it.
 pub struct BufferAllocator {
     memory: Memory,
-    /// A set bit is a unit in use.
-    used_units: [AtomicU64; SEGMENT_COUNT],
+    /// A set bit is a unit in use. A buffer is a run of units, which may span several words.
+    used_units: [AtomicU64; WORD_COUNT],
 }
 
 // SAFETY: only the owner of a unit's bit accesses its memory.
 unsafe impl Sync for BufferAllocator {}
 
-/// Returns the mask of the lowest units that hold `size` bytes, which is from 1 to [`SEGMENT_BYTES`].
-fn build_mask(size: usize) -> u64 {
-    u64::MAX >> (u64::BITS as usize - size.div_ceil(UNIT_BYTES))
+fn count_units(size: usize) -> usize {
+    size.div_ceil(UNIT_BYTES)
 }
 
-/// Returns the lowest shift at which `mask` has no bit of `used_units`.
-fn find_free_run(used_units: u64, mask: u64) -> Option<u32> {
-    let starts =
-        (0..mask.count_ones()).fold(u64::MAX, |starts, shift| starts & (!used_units >> shift));
-    (starts != 0).then(|| starts.trailing_zeros())
+/// Yields the index of each word that has some of `units`, with their mask in it.
+fn iter_masks(units: Range<usize>) -> impl Iterator<Item = (usize, u64)> {
+    let indices = units.start / UNITS_PER_WORD..units.end.div_ceil(UNITS_PER_WORD);
+    indices.map(move |index| {
+        let [start, end] = [units.start, units.end]
+            .map(|unit| u64::MAX.unbounded_shl(unit.saturating_sub(index * UNITS_PER_WORD) as u32));
+        (index, start & !end)
+    })
+}
+
+/// Returns the mask of the bits at which `word` begins a run of `length` zeros.
+fn find_zero_runs(word: u64, length: usize) -> u64 {
+    let (mut starts, mut covered) = (!word, 1);
+    while covered < length && starts != 0 {
+        let step = covered.min(length - covered);
+        (starts, covered) = (starts & starts.unbounded_shr(step as u32), covered + step);
+    }
+    starts
 }
 
 impl BufferAllocator {
@@ -58,29 +74,75 @@ impl BufferAllocator {
 
     #[inline]
     fn is_eligible(layout: Layout) -> bool {
-        (MIN_BUFFER_BYTES..=SEGMENT_BYTES).contains(&layout.size())
+        (MIN_BUFFER_BYTES..=MAX_BUFFER_BYTES).contains(&layout.size())
             && layout.align() <= align_of::<Memory>()
     }
 
-    /// Takes the first run of units that fits `size`.
-    fn take_units(&self, size: usize) -> Option<*mut u8> {
-        let mask = build_mask(size);
-        self.used_units.iter().enumerate().find_map(|(index, units)| {
-            let mut shift = 0;
-            let take_run = |used_units| {
-                shift = find_free_run(used_units, mask)?;
-                Some(used_units | mask << shift)
-            };
-            units.fetch_update(Ordering::Acquire, Ordering::Relaxed, take_run).ok()?;
-            Some(self.get_start().wrapping_add(index * SEGMENT_BYTES + shift as usize * UNIT_BYTES))
-        })
+    /// Returns the first `unit_count` consecutive units that were free while it read them.
+    fn find_free_units(&self, unit_count: usize) -> Option<Range<usize>> {
+        // The free run that ends at the present word begins here.
+        let mut run_start = 0;
+        let is_large = unit_count >= count_units(MIN_LARGE_BUFFER_BYTES);
+        let word_count = if is_large { WORD_COUNT } else { WORD_COUNT / 2 };
+        for (index, word) in self.used_units[..word_count].iter().enumerate() {
+            let (word, offset) = (word.load(Ordering::Relaxed), index * UNITS_PER_WORD);
+            if offset + word.trailing_zeros() as usize >= run_start + unit_count {
+                return Some(run_start..run_start + unit_count);
+            }
+            if word == 0 {
+                continue;
+            }
+            if let starts @ 1.. = find_zero_runs(word, unit_count) {
+                let start = offset + starts.trailing_zeros() as usize;
+                return Some(start..start + unit_count);
+            }
+            run_start = offset + UNITS_PER_WORD - word.leading_zeros() as usize;
+        }
+        None
     }
 
-    /// Returns the segment and the first unit of `pointer`, if it is in this heap.
+    /// Takes all of `units`, or none if one is in use or outside the heap.
+    fn claim_units(&self, units: Range<usize>) -> bool {
+        let is_refused = |&(index, mask): &(usize, u64)| {
+            let set_bits = |word| (word & mask == 0).then_some(word | mask);
+            (self.used_units.get(index)).is_none_or(|word| {
+                word.fetch_update(Ordering::Acquire, Ordering::Relaxed, set_bits).is_err()
+            })
+        };
+        let Some((index, _)) = iter_masks(units.clone()).find(is_refused) else { return true };
+        self.release_units(units.start..units.start.max(index * UNITS_PER_WORD));
+        false
+    }
+
+    fn release_units(&self, units: Range<usize>) {
+        for (index, mask) in iter_masks(units).filter(|(_, mask)| *mask != 0) {
+            self.used_units[index].fetch_and(!mask, Ordering::Release);
+        }
+    }
+
+    /// Takes the first run of units that fits `size`. It searches again only if another thread has
+    /// taken a unit meanwhile, so it never waits for one.
+    fn take_units(&self, size: usize) -> Option<*mut u8> {
+        let mut runs = std::iter::from_fn(|| self.find_free_units(count_units(size)));
+        let units = runs.find(|units| self.claim_units(units.clone()))?;
+        Some(self.get_start().wrapping_add(units.start * UNIT_BYTES))
+    }
+
+    /// Returns the first unit of `pointer`, if it is in this heap.
     #[inline]
-    fn locate_buffer(&self, pointer: *mut u8) -> Option<(&AtomicU64, usize)> {
+    fn locate_buffer(&self, pointer: *mut u8) -> Option<usize> {
         let offset = pointer.addr().wrapping_sub(self.get_start().addr());
-        Some((self.used_units.get(offset / SEGMENT_BYTES)?, offset % SEGMENT_BYTES / UNIT_BYTES))
+        (offset < HEAP_BYTES).then_some(offset / UNIT_BYTES)
+    }
+
+    /// Shrinks or extends the buffer at unit `start`. Returns `false` if the next units are in use.
+    fn resize_buffer(&self, start: usize, old_size: usize, new_size: usize) -> bool {
+        let [old_end, new_end] = [old_size, new_size].map(|size| start + count_units(size));
+        if new_end > old_end {
+            return self.claim_units(old_end..new_end);
+        }
+        self.release_units(new_end..old_end);
+        true
     }
 }
 
@@ -110,9 +172,7 @@ unsafe impl GlobalAlloc for BufferAllocator {
     #[inline]
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
         match self.locate_buffer(pointer) {
-            Some((units, shift)) => {
-                units.fetch_and(!(build_mask(layout.size()) << shift), Ordering::Release);
-            }
+            Some(start) => self.release_units(start..start + count_units(layout.size())),
             // SAFETY: the caller's guarantees are the same.
             None => unsafe { System.dealloc(pointer, layout) },
         }
@@ -127,12 +187,10 @@ unsafe impl GlobalAlloc for BufferAllocator {
             None if !Self::is_eligible(new_layout) => unsafe {
                 System.realloc(pointer, layout, new_size)
             },
-            Some((units, shift))
+            Some(start)
                 if Self::is_eligible(new_layout)
-                    && build_mask(new_size) <= build_mask(layout.size()) =>
+                    && self.resize_buffer(start, layout.size(), new_size) =>
             {
-                let surplus = build_mask(layout.size()) ^ build_mask(new_size);
-                units.fetch_and(!(surplus << shift), Ordering::Release);
                 pointer
             }
             // SAFETY: both allocations cover the copied bytes, and the old one has `layout`.
@@ -174,7 +232,7 @@ mod tests {
     }
 
     fn sample_size(randomness: &mut Randomness) -> usize {
-        let sizes = [1, MIN_BUFFER_BYTES, 3 * UNIT_BYTES, 20 * UNIT_BYTES, SEGMENT_BYTES];
+        let sizes = [1, MIN_BUFFER_BYTES, 9 * UNIT_BYTES, 100 * UNIT_BYTES, MAX_BUFFER_BYTES];
         sizes[randomness.sample_index(sizes.len())] + randomness.sample_index(3) * 2 / 3
     }
 
@@ -218,14 +276,48 @@ mod tests {
     }
 
     #[test]
+    fn the_first_free_run_is_found_and_a_refused_claim_takes_nothing() {
+        static ALLOCATOR: BufferAllocator = BufferAllocator::new();
+        let (mut randomness, mut are_used) = (Randomness::from_seed(1), [false; 2000]);
+        for _ in 0..5000 {
+            let max_count = [3, 70, 300][randomness.sample_index(3)];
+            let (start, count) =
+                (randomness.sample_index(1000), 1 + randomness.sample_index(max_count));
+            let first = are_used.windows(count).position(|run| !run.contains(&true));
+            assert_eq!(ALLOCATOR.find_free_units(count), first.map(|first| first..first + count));
+            let run = &mut are_used[start..start + count];
+            if randomness.sample_index(8) == 0 {
+                ALLOCATOR.release_units(start..start + count);
+                run.fill(false);
+            } else {
+                let is_free = !run.contains(&true);
+                assert_eq!(ALLOCATOR.claim_units(start..start + count), is_free);
+                run.iter_mut().for_each(|is_used| *is_used |= is_free);
+            }
+        }
+        let last_unit = HEAP_BYTES / UNIT_BYTES - 1;
+        assert!(!ALLOCATOR.claim_units(last_unit..last_unit + 2));
+        assert!(ALLOCATOR.claim_units(last_unit..last_unit + 1));
+    }
+
+    #[test]
+    fn small_buffers_leave_half_of_the_heap_to_large_ones() {
+        static ALLOCATOR: BufferAllocator = BufferAllocator::new();
+        let counts = [MIN_BUFFER_BYTES, MAX_BUFFER_BYTES]
+            .map(|size| size * std::iter::from_fn(|| ALLOCATOR.take_units(size)).count());
+        assert_eq!(counts, [HEAP_BYTES / 2; 2]);
+    }
+
+    #[test]
     fn a_full_heap_falls_back_to_the_system_and_a_freed_buffer_is_reused() {
         static ALLOCATOR: BufferAllocator = BufferAllocator::new();
-        let layout = Layout::from_size_align(SEGMENT_BYTES, 1).unwrap();
-        let pointers = [(); SEGMENT_COUNT + 1].map(|()| unsafe { ALLOCATOR.alloc(layout) });
+        const BUFFER_COUNT: usize = HEAP_BYTES / MAX_BUFFER_BYTES;
+        let layout = Layout::from_size_align(MAX_BUFFER_BYTES, 1).unwrap();
+        let pointers = [(); BUFFER_COUNT + 1].map(|()| unsafe { ALLOCATOR.alloc(layout) });
         let are_own = pointers.map(|pointer| ALLOCATOR.locate_buffer(pointer).is_some());
-        assert_eq!(are_own, std::array::from_fn(|index| index < SEGMENT_COUNT));
-        assert!(!pointers[SEGMENT_COUNT].is_null());
-        for index in [SEGMENT_COUNT, 5] {
+        assert_eq!(are_own, std::array::from_fn(|index| index < BUFFER_COUNT));
+        assert!(!pointers[BUFFER_COUNT].is_null());
+        for index in [BUFFER_COUNT, 5] {
             unsafe { ALLOCATOR.dealloc(pointers[index], layout) };
         }
         assert_eq!(unsafe { ALLOCATOR.alloc(layout) }, pointers[5]);
