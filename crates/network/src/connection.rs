@@ -29,10 +29,11 @@ use crate::reachability::MissingReports;
 use crate::tcp::{BbrRestarter, PacketBoundary, SocketWriter};
 use crate::warm_up::WarmUp;
 
-/// Plaintext that is encrypted for one system call.
-const WRITE_BATCH_BYTES: usize = 48 << 10;
+/// Plaintext that is encrypted for one system call, whose last packet is usually not full. A shard of
+/// most blocks fits.
+const WRITE_BATCH_BYTES: usize = 112 << 10;
 /// After this many batches, a writer leaves the rest to a later turn of the network thread.
-const MAX_BATCHES_PER_TURN: usize = 4;
+const MAX_BATCHES_PER_TURN: usize = 2;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Control {
