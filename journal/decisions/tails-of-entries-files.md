@@ -21,7 +21,8 @@ None but the last was built. The others were rejected by reasoning.
 
 - **A file with a later one keeps its tail**, in the state that a read error already had: a gap, which pruning passes only with a confirmation. On the disk that is a sealed file that is longer than its index, which 0.6.0 also opens and keeps.
 - **A page that reaches the tail overwrites it**, because the encoding is deterministic. The scan then continues, so one page restores the whole segment. If the header is lost too, the encoding whose bytes match more of the file is used.
-- **The last file's tail waits for the start's snapshot.** If the damage precedes the snapshot, the entries were synced and nothing replays them, so the tail stays. Otherwise the journal has them, and it is truncated as before.
+- **The last file's tail waits for the start's snapshot.** If the damage precedes the snapshot, the entries were synced and nothing replays them, so the tail stays. Otherwise it stays undecided, and is truncated only once the whole journal is replayed, or by an append.
+- **An undecided tail waits for a peer's snapshot.** It stays, unless a recovery may have discarded it. Then it moves to `history/POSITION.tail`.
 
 The first design kept the last tail until the first append. That was wrong: a node that slept through a recovery and then installed a peer's snapshot would have kept discarded entries beyond its known size, outside
 the range that is marked as unproven, and a repair would have served them.
@@ -30,4 +31,4 @@ the range that is marked as unproven, and a repair would have served them.
 
 The entries after a corrupt one are kept but not served while no peer or store has that entry and both indexes are lost. Its hash is an input of a node in the proof of each entry under the same peak, and of the root that the later ones would be checked against, so only whole subtrees with a root from elsewhere could be served.
 
-A node that has lost its snapshots as well starts at position 0, and then truncates the last file at a corrupt entry that `history/prefix` does not cover.
+A `.tail` file is never served. Marking the tail as unproven instead would be wrong: its end is unknown, so the range would reach the snapshot, and the frontier of a backfilled page would then prove the discarded entries before it.

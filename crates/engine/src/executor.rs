@@ -94,7 +94,10 @@ impl Executor {
                 .record_conflict(Conflict::ShorterLog { executed_size, checkpoint }));
         }
         self.storage.history.compare_frontier(chain.get_frontier())?;
-        self.storage.history.mark_unproven(self.find_unproven_positions(&chain)?)?;
+        if let Some(positions) = self.find_unproven_positions(&chain)? {
+            self.storage.history.quarantine_invalid_tails()?;
+            self.storage.history.mark_unproven(positions)?;
+        }
         let mut logs = list_handoff_logs(&chain);
         logs.push((log_size, chain.get_frontier().compute_root()));
         self.storage.history.release_prefixes(&logs)?;
@@ -103,8 +106,9 @@ impl Executor {
     }
 
     /// Returns the positions below the log of the later `chain` whose stored entries a recovery may
-    /// have discarded. A frontier beyond a gap does not show that.
-    fn find_unproven_positions(&self, chain: &Chain) -> Result<Range<u64>, StorageError> {
+    /// have discarded, or `None` if it has discarded no entry of this node. A frontier beyond a gap
+    /// does not show that.
+    fn find_unproven_positions(&self, chain: &Chain) -> Result<Option<Range<u64>>, StorageError> {
         let (view, executed_size) = (self.chain.get_view(), self.chain.get_log_size());
         let end = self.initial_history_size.clamp(executed_size, chain.get_log_size());
         let pairs = iter_statements(&self.chain).zip(iter_statements(chain));
@@ -117,13 +121,13 @@ impl Executor {
         let may_lack_generation = !view.protocol_version.has_feature(Feature::StatementVoteDomain)
             && (shared_size < executed_size || !has_recent_entry);
         if shared_epoch < view.get_epoch() || may_lack_generation {
-            return Ok(shared_size..end);
+            return Ok(Some(shared_size..end));
         }
         // The lineage shows whether the executed log is discarded, but not whether later entries are.
         let later_positions = executed_size.saturating_sub(1)..u64::MAX;
         let may_be_discarded = (chain.get_view().lineage.get_number() > 0 && !has_recent_entry)
             || self.storage.history.find_first_unproven(later_positions).is_some();
-        Ok(executed_size..if may_be_discarded { end } else { executed_size })
+        Ok(may_be_discarded.then_some(executed_size..end))
     }
 
     /// Whether the stored entries up to `end` continue one that a handoff of `chain` signs, and whose

@@ -105,6 +105,11 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
         require_nonce(&storage, &mut record)?;
     }
     archive.skip_to_state(ledger.take_snapshot())?;
+    // Without the snapshot that precedes the journal, the last file may hold entries that nothing replays.
+    if recovered.last_commit.as_ref().is_some_and(|(height, _)| *height <= ledger.get_head().height)
+    {
+        storage.history.remove_torn_write(ledger.get_log_size())?;
+    }
     checkpoints.unsigned.take_if(|snapshot| lacks_generation(snapshot, &lineage));
     // A balance proof needs the state of a checkpoint, and a stopped chain has no further one.
     let signed_state = checkpoints.signed.as_ref().map(|(snapshot, _)| snapshot);

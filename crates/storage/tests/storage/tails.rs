@@ -87,7 +87,7 @@ fn the_entries_of_the_last_segment_before_a_snapshot_stay_and_return_with_one_pa
 }
 
 #[test]
-fn a_tail_after_the_snapshot_is_removed() {
+fn a_tail_after_the_replayed_journal_is_removed() {
     let (log, original) = (Log::new(600), MemoryDisk::new());
     Log::new(550).build_history(&original);
     for damage_bytes in FAULTS {
@@ -95,8 +95,48 @@ fn a_tail_after_the_snapshot_is_removed() {
         disk.edit_file(&list_paths(&disk, ".entries")[0], damage_bytes);
         let history = open_storage(&disk).history;
         history.skip_to(&log.frontiers[0]).unwrap();
+        history.remove_torn_write(0).unwrap();
         history.skip_to(&log.frontiers[600]).unwrap();
         assert_eq!(open_storage(&disk).history.find_first_unread(), None);
+    }
+}
+
+#[test]
+fn a_start_without_a_snapshot_keeps_the_tail_for_the_snapshot_of_a_peer() {
+    let (log, original) = (Log::new(600), MemoryDisk::new());
+    let peer = log.build_history(&MemoryDisk::new());
+    Log::new(550).build_history(&original);
+    for damage_bytes in FAULTS {
+        let disk = original.deep_copy();
+        disk.edit_file(&list_paths(&disk, ".entries")[0], damage_bytes);
+        open_storage(&disk).history.skip_to(&log.frontiers[0]).unwrap();
+        let history = open_storage(&disk).history;
+        history.skip_to(&log.frontiers[0]).unwrap();
+        history.skip_to(&log.frontiers[600]).unwrap();
+        insert_page(&history, &peer, find_gap_start(&history)).unwrap();
+        assert_eq!(find_gap_start(&history), 550);
+        fill_gaps(&history, &peer).unwrap();
+        log.assert_served(&history, (0..600).step_by(7), 600);
+    }
+}
+
+#[test]
+fn a_quarantined_tail_keeps_its_bytes_and_no_page_restores_it() {
+    let (log, original) = (Log::new(600), MemoryDisk::new());
+    let peer = log.build_history(&MemoryDisk::new());
+    Log::new(550).build_history(&original);
+    for damage_bytes in FAULTS {
+        let (disk, path) = (original.deep_copy(), &list_paths(&original, ".entries")[0]);
+        disk.edit_file(path, damage_bytes);
+        let (damaged_bytes, history) = (read_file(&disk, path), open_storage(&disk).history);
+        history.quarantine_invalid_tails().unwrap();
+        let paths = [".entries", ".tail"].map(|extension| list_paths(&disk, extension)).concat();
+        assert!(paths.iter().flat_map(|path| read_file(&disk, path)).eq(damaged_bytes));
+        history.skip_to(&log.frontiers[600]).unwrap();
+        let history = open_storage(&disk).history;
+        let gap_start = find_gap_start(&history);
+        insert_page(&history, &peer, gap_start).unwrap();
+        assert_eq!(find_gap_start(&history), gap_start + 40);
     }
 }
 

@@ -16,7 +16,7 @@ use crate::{ReadError, StorageError};
 impl Writer<'_> {
     pub fn skip_to(&mut self, frontier: &Frontier) -> Result<(), StorageError> {
         let size = frontier.get_size();
-        self.resolve_invalid_tails(size)?;
+        self.keep_invalid_tails(size);
         let state = self.state.read();
         let end = state.find_preceding(size).map_or(0, |segment| segment.summary.positions.end);
         let is_known = size <= end || size < state.floor.min(state.get_size());
@@ -88,6 +88,7 @@ impl Writer<'_> {
 
     fn create_segment(&mut self, frontier: Frontier) -> Result<(), StorageError> {
         let start = frontier.get_size();
+        self.state.write().invalid_tail_starts.remove(&start);
         if self.state.write().unread_starts.remove(&start) {
             self.remove_index(start)?;
         }

@@ -7,9 +7,10 @@ use handoff_types::merkle::Frontier;
 
 use super::{Writer, ignore_damage};
 use crate::StorageError;
+use crate::history::History;
 use crate::history::entry_frame::{EntriesHeader, EntryEncoding};
-use crate::history::segment::{Record, get_entries_path, get_id_key};
-use crate::volume::File;
+use crate::history::segment::{Record, Segment, get_entries_path, get_id_key};
+use crate::volume::{File, PAGE_BYTES, format_path};
 
 /// Durably removes the bytes of `file` from `offset` on.
 pub(super) fn truncate_entries(file: &File, offset: u64) -> Result<(), StorageError> {
@@ -37,6 +38,40 @@ fn append_frames(
     bytes
 }
 
+impl History {
+    /// Removes a torn write at the end of the log. Call it once the whole journal is replayed, which
+    /// ends at `log_size`.
+    pub fn remove_torn_write(&self, log_size: u64) -> Result<(), StorageError> {
+        self.lock_writer()?.resolve_invalid_tails(log_size)
+    }
+
+    /// Moves each undecided tail to a file that no node reads. Call it before a snapshot skips entries
+    /// that a recovery may have discarded: the extent of a tail is unknown, so it cannot be unproven.
+    pub fn quarantine_invalid_tails(&self) -> Result<(), StorageError> {
+        let (mut writer, volume) = (self.lock_writer()?, &self.0.volume);
+        for (start, position, offset) in writer.list_invalid_tails() {
+            let (file, offset) =
+                (volume.open_file(&get_entries_path(volume, start))?, offset.unwrap_or(0));
+            let (end, mut bytes) = (file.get_length()?, Vec::new());
+            while let first = offset + bytes.len() as u64
+                && first < end
+            {
+                // An unreadable page becomes zeros.
+                let length = ((first + 1).next_multiple_of(PAGE_BYTES).min(end) - first) as usize;
+                let page = ignore_damage(file.read_bytes(first, length))?;
+                bytes.extend(page.unwrap_or_else(|| vec![0; length]));
+            }
+            let path = format_path("history", position, "tail");
+            volume.create_file(&path, [bytes])?;
+            tracing::warn!(
+                path,
+                "moved the entries from a corrupt one on, since a recovery may have discarded them"
+            );
+        }
+        writer.resolve_invalid_tails(0)
+    }
+}
+
 impl Writer<'_> {
     /// Records that the file at `start` has a tail from `offset`. In the last file, the tail may be a
     /// torn write, which [`Writer::resolve_invalid_tails`] decides.
@@ -60,27 +95,46 @@ impl Writer<'_> {
         Ok(())
     }
 
-    /// Keeps each tail at the end of the log if it begins below `next_position`, from which the node
-    /// executes. It removes the others, since execution writes their entries again.
-    pub(super) fn resolve_invalid_tails(&mut self, next_position: u64) -> Result<(), StorageError> {
-        let starts = self.state.read().invalid_tail_starts.clone();
-        for start in starts {
-            let summary =
-                self.state.read().segments.get(start).map(|segment| segment.summary.clone());
-            let position = summary.as_ref().map_or(start, |summary| summary.positions.end);
+    /// Lists the start of the file, the first position and the offset of each undecided tail.
+    fn list_invalid_tails(&self) -> Vec<(u64, u64, Option<u64>)> {
+        let state = self.state.read();
+        let describe_tail = |&start: &u64| match state.segments.get(start) {
+            Some(Segment { summary, .. }) => {
+                (start, summary.positions.end, Some(summary.file_length.into()))
+            }
+            None => (start, start, None),
+        };
+        state.invalid_tail_starts.iter().map(describe_tail).collect()
+    }
+
+    /// Keeps each tail at the end of the log that begins below `next_position`, from which the node
+    /// executes. The others stay undecided, since a later snapshot may skip them too.
+    pub(super) fn keep_invalid_tails(&mut self, next_position: u64) {
+        for (start, position, _) in self.list_invalid_tails() {
             if position < next_position {
                 tracing::warn!(
                     position,
                     next_position,
                     "log entries are corrupt and require backfill"
                 );
-            } else if let Some(summary) = summary {
-                let file = self.volume.open_file(&get_entries_path(self.volume, start))?;
-                truncate_entries(&file, summary.file_length.into())?;
-            } else {
-                self.remove_segment(start)?;
+                self.set_unread(start, true);
             }
-            self.set_unread(start, position < next_position);
+        }
+    }
+
+    /// Is like [`Writer::keep_invalid_tails`], and removes the other tails, since execution writes their
+    /// entries again.
+    pub(super) fn resolve_invalid_tails(&mut self, next_position: u64) -> Result<(), StorageError> {
+        self.keep_invalid_tails(next_position);
+        for (start, _, offset) in self.list_invalid_tails() {
+            match offset {
+                Some(offset) => {
+                    let file = self.volume.open_file(&get_entries_path(self.volume, start))?;
+                    truncate_entries(&file, offset)?;
+                }
+                None => self.remove_segment(start)?,
+            }
+            self.set_unread(start, false);
         }
         Ok(())
     }
