@@ -18,6 +18,7 @@ remove_network() {
 trap remove_network EXIT
 cd "$directory"
 mkdir store witnesses
+touch store/confirmed
 "$programs/examples/old_chain" . "$day_count" "$layout" "127.0.0.1:$first_port"
 
 # Writes the configuration $2.toml for the node with index $1, and appends $3.

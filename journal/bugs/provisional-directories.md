@@ -1,10 +1,14 @@
-# Open: two faults of provisional directories
+# Nodes pruned into stores whose disks were absent
 
-A model tester attacked [the rule for a directory with a new identity](../decisions/what-counts-as-a-copy.md). Both have an expected-failure script in `known_bugs/stores/`, and neither fix has been tried.
+Model testers attacked [the first rule for a directory with a new identity](../decisions/what-counts-as-a-copy.md), and showed each fault on real processes.
 
-| Effect | Cause | Next |
+| Effect | Cause | Test in `crates/store/tests/store/copies.rs` |
 | --- | --- | --- |
-| `wait --disk-removable` succeeded although the only other copy was a file server's bare export | `Stores::list_reports` lets any store without a marker confirm a provisional one, also one on the data disk | Let only a store that counts as a copy confirm |
-| A node with a full disk never pruned into a replacement directory, and could not start. Release 0.6.0 could | The marker does not fit, so there is no file whose deletion establishes the store. The log omits the reason | Keep the marker where a full disk has space for it, and log the reason |
+| A node that had never used a store pruned into an unmounted mount point, and the mount hid the entries | A first identity was established without evidence | `a_single_store_counts_only_after_its_confirmation` |
+| A node pruned into a bucket that was created again while its server lacked its disk | A bucket was never provisional | `a_bucket_that_is_created_again_does_not_count_alone` |
+| `wait --disk-removable` succeeded although the only other copy was a file server's bare export | A store on the data disk supported the provisional one | `a_store_on_the_data_disk_supports_no_provisional_store` |
+| A node with a full disk never pruned into a replacement directory, and could not start. Release 0.6.0 could | The marker, whose deletion established the store, did not fit. The log omitted the reason | `a_confirmed_replacement_counts_although_no_record_fits_on_the_disk` |
 
-The second is a regression. The rule stays, because without it nodes pruned into unmounted stores.
+**Fix.** Every store is provisional until the operator creates [`confirmed` in it](../decisions/what-counts-as-a-copy.md#the-confirmation-is-in-the-store), and only independent copies support a provisional one. The warning about suspended pruning names the reason.
+
+**Check.** The four scripts pass on processes. The first is unchanged. The others needed the operator's new step, which the last one takes from the node's log.

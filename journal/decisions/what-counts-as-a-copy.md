@@ -7,8 +7,8 @@
 | Property | Where | Rule |
 | --- | --- | --- |
 | Readable and durable | `Bucket::scan_durable_subtree` | Sync, discard the cached pages, read and verify, sync. Every error counts, and two failures beside a readable `identity` are damage |
-| Still the same store | `identify_store`, `check_identity` | The identity is read after the requests that count under it. A directory may change its identity or its mount, not both, and a new identity is provisional |
-| Independent | `FailureDomain`, `find_shared_reason` | No common disk, pool or server. An overlay or a missing mount overlaps every disk |
+| Still the same store | `identify_store`, `check_identity` | The identity is read after the requests that count under it. A directory may change its identity or its mount, not both, and an identity is provisional until the operator confirms it. A counter shows an old copy |
+| Independent | `FailureDomain`, `find_shared_reason` | No common disk, pool or server. A mount that cannot be traced overlaps every disk |
 
 ## An unmounted directory
 
@@ -30,26 +30,50 @@ I first claimed a proof that a node without this record "has no earlier observat
 | Refuse a directory with a new identity | Nodes could neither fill nor read an emptied store without an operator |
 | Count it once it again has all that the old one had | A node that has pruned nothing yet fills the bare directory from its own disk, and then prunes into it |
 | Accept it for good once another store responds | Two exports that lose their disks one after the other would accept each other |
-| Count it only for subtrees that an established store has verified too | Chosen. Whatever a mount hides is in that store, from which the scrubber repairs it |
+| Count it only for subtrees that an established store has verified too | Kept. Whatever a mount hides is in that store, from which the scrubber repairs it |
 
-An identity is provisional if the node has never published under it, and the directory had another or the node had used any store before this start. A marker file records that before the first publication, and only the operator deletes it. Buckets and all other directories are established. The same identity is also refused on the file system below its former mount point, where an old copy of the store may be.
+The first version marked an identity as provisional in a file of the data directory, and only if the node had used another store before. That left [four faults](../bugs/provisional-directories.md). The same identity is also refused on the file system below its former mount point, where an old copy of the store may be.
 
-**What remains open.** These are bugs, and no proof covers them:
+### The confirmation is in the store
 
-- A node that has no record of any store, as on a new data disk, takes an unmounted mount point for a new store. Only the table's first option closes that. After the mount, the node reports the store as down, and names the mount on which the objects are.
-- An old copy of a store, with its `identity`, counts if it is below a file server's export or a container's volume, or at the first start after 0.6.0.
+A node without any record gets the same responses from an unmounted mount point as from a new store, so only the operator can tell them apart.
+
+| Option | Result |
+| --- | --- |
+| Keep the marker in the data directory, as an empty file that fits on a full disk | It needs a second file for "the operator has deleted it", and an inode can be unavailable too. Each new node would need an operator |
+| A marker `provisional` in the store, which the operator deletes | A node of 0.6.0 creates `identity` without it, and a failed write would establish the store |
+| Exempt a directory that is the root of a mounted disk | Sound, but it is a special case that covers neither a container's volume nor a file server |
+| Exempt a bucket at a node's first start, since someone has created it | Start-up scripts create buckets too, and then a new data disk loses entries in the same way |
+| **An object `confirmed`, which only the operator creates** | Chosen. It vanishes with the disk, serves every node, and needs no space in the data directory |
+
+Two exceptions keep the documented set-ups of 0.6.0 working. A store for which 0.6.0 left a record on the node is established. The records of every other identity have another key, so no marker has to be written first. And two independent stores support each other while both have the first identity that the node found there: hiding an entry then takes two simultaneous failures, which two copies never survive. A store that would be lost with the data disk supports no other.
+
+## Old copies
+
+A copy of a store has its `identity` and its `confirmed`. Behind a file server or an endpoint, the mount is unchanged too.
+
+| Option | Result |
+| --- | --- |
+| Check that the newest published subtree exists | The scrubber repairs the copy, and ordinary damage would need an operator. It is used only once, at the first start after 0.6.0 |
+| One marker object for each subtree, shared by all nodes | A lagging node writes the marker into the old copy |
+| One counter for each node | A write that a hard mount repeats after the server's restart makes the old copy look current |
+| **One counter for each node, in two objects that alternate** | Chosen. The node records a value only after it has found the previous one again |
+
+A node increments it at its start, after each publication and every 60 s. A node with `read_only` has none, and relies on the publishers, which write no subtree to an old copy.
+
+**What is unavoidable.** A copy that was made after a node's last write has the same bytes as the store, so every response is the same. A shorter interval narrows that window and never closes it. For a node that has never written to the store, the old copy's responses are those of a confirmed store that was down since the copy was made, which must count.
 
 ## Disks and servers
 
 `st_dev` differs for each partition, logical volume, subvolume and overlay. The node now finds the mount by its id in `/proc/self/fdinfo`, which needs no matching of escaped paths, and follows `partition` and `slaves` in sysfs. `statx` has the id only since Linux 5.8. I rejected the `device` link of an NVMe namespace: some clouds attach independent disks as namespaces of one controller.
 
-A loop device and a FUSE file system count as disks of their own. Following a loop device to its file is possible, and is not done: the reproduction of the aborted file system, like other fault tests, uses two of them as independent disks. That is a choice and no proof.
+A mount counts only if it can be traced to a disk, a pool or another machine. A loop device, `nbd`, a FUSE mount, Ceph and this machine's own export overlap every disk. I rejected following a loop device's file or the source of bindfs: both are paths in another process's mount namespace, and a FUSE server chooses its source freely. An allow-list also covers the file systems that nobody has thought of.
 
-Two buckets at one endpoint are one copy, except at those of Amazon S3, which is no server. My first rule exempted all of `amazonaws.com`, which includes EC2's machines. The names of the loopback address are one endpoint. For two endpoints I considered comparing their addresses. Round-robin DNS makes that unstable, and a proxy defeats it. Instead, stores with one bucket name and two prefixes are one copy until a server responds that it lacks the other's `identity`. The request uses the credentials of the server that gets it, since another provider must not see a session token. For different bucket names the node sends no such request, because a stranger may own that name at the other provider.
+Two buckets at one endpoint are one copy, except at those of Amazon S3, which is no server. My first rule exempted all of `amazonaws.com`, which includes EC2's machines. The names of the loopback address are one endpoint. Two host names are one server once they have had a common address and port. I first rejected that, because round-robin DNS makes one look-up unstable. The client's own resolver now keeps every address, which also needs no further query. NFS and SMB have the address in the mount table. A proxy defeats both, so stores with one bucket name and two prefixes are one copy until a server responds that it lacks the other's `identity`. The request uses the credentials of the server that gets it, since another provider must not see a session token. For different bucket names the node sends no such request, because a stranger may own that name at the other provider.
 
 **What is unavoidable.** Take two buckets, or two virtual disks, behind an interface that hides their hardware. Move one of them to another machine, and forward its requests: every response stays the same. So no rule can count the second layout and refuse the first.
 
-**What remains open.** That proof covers only hardware that no response shows. The node ignores some evidence that exists: two host names with one address, MinIO's `x-amz-id-2` header, a loop device's file, and the source directory of a FUSE mount such as bindfs. A file system of an unknown type without a block device, such as Ceph's, also counts as a disk of its own. The fault tests use loop devices and bindfs as independent disks, so following them needs other fixtures first.
+MinIO's `x-amz-id-2` header is no evidence: it is the hash of the server's own listening address, which separate machines share. Two ports of one address still count as two servers, as they are behind a load balancer or a tunnel, and so do two ZFS pools, whose disks are not in sysfs.
 
 ## The count of unpublished entries
 
@@ -60,5 +84,8 @@ It was the publisher's queue. It is now the set of positions that the node or it
 - An archive downloads each subtree once from each store: 24 TB a year at 4,000 transfers/s, by calculation. After an upgrade, that includes the existing log.
 - Each verification and each batch of publications reads `identity` once more. A directory's object is read from the disk, and is synced twice.
 - Pruning is suspended, with a reason, for stores that 0.6.0 counted: on an overlay, on a partition or volume of a counted disk, or at a counted endpoint. `archives = []` then requires every store.
-- A directory that moves to another mount without its `identity` needs one file deleted on each node. So does an emptied or added directory that has no established store beside it. A restart and a remount need nothing.
+- A new store that is alone, or that replaces another without an established one beside it, needs `confirmed` once. A directory that moves to another mount without its `identity` needs one file deleted on each node. A restart and a remount need nothing.
+- A store that is restored from a backup needs its `identity` deleted.
+- Each refresh, every 2 s, reads the counter too, and a provisional store's `confirmed`. Each node writes about one 8-byte object a minute and one for each subtree to each store, over its previous ones.
+- Directories on loop devices, FUSE mounts and cluster file systems no longer count as copies.
 - Nothing changes on the commit path.

@@ -22,6 +22,7 @@ def run_test(cluster: Cluster) -> Verdict:
     validator, api_node, keys = cluster.create_node(), cluster.create_node(role="observer"), derive_keys(16)
     store_directory = cluster.directory / "store"
     store_directory.mkdir()
+    (store_directory / "confirmed").touch()
     validator.set_config_value("account_index", IS_CONTROL)
     for node in (validator, api_node):
         node.set_config_value("retained_log_entries", 100_000)

@@ -27,7 +27,8 @@ def check_cluster(cluster: Cluster) -> str | None:
         (source_directory / name).mkdir(parents=True)
     file_server = cluster.mount_directory(source_directory, mount_point)
     stores = [{"url": str(mount_point / name)} for name in names] + [server.settings]
-    node = cluster.add_node(stores=stores, retained_log_entries=1000, snapshot_interval=SNAPSHOT_INTERVAL)
+    server.send_request("PUT", "confirmed")
+    node = cluster.add_node(stores=stores, archives=[], retained_log_entries=1000, snapshot_interval=SNAPSHOT_INTERVAL)
     cluster.create_genesis([node], epoch_duration_ms=5000, min_validators=1)
     start_nodes([node])
     cluster.commit_transfers([node], 2 * SUBTREE_LENGTH)

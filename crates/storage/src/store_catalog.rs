@@ -74,13 +74,6 @@ impl StoreCatalog {
         format!("{PROGRESS_PREFIX}{store_key}")
     }
 
-    /// Lists the paths of all records, including damaged ones.
-    pub fn list_progress_paths(&self) -> Result<Vec<String>, StorageError> {
-        let names = self.volume.list_names("history")?.into_iter();
-        let paths = names.map(|name| format!("history/{name}"));
-        Ok(paths.filter(|path| path.starts_with(PROGRESS_PREFIX)).collect())
-    }
-
     /// Whether the record exists, even if it is damaged.
     pub fn has_progress(&self, store_key: Hash) -> Result<bool, StorageError> {
         Ok(self.volume.find_file(&Self::get_progress_path(store_key))?.is_some())

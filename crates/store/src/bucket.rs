@@ -17,7 +17,6 @@ use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::Handle;
 
-use crate::domain::FailureDomain;
 use crate::error::Result;
 use crate::{StoreConfig, StoreError, StoreLocation, names};
 
@@ -37,7 +36,7 @@ enum Backend {
     Directory(PathBuf),
     /// `secrets` are removed from every error, since a server may repeat the request in its response.
     S3 {
-        domain: FailureDomain,
+        addresses: s3::ServerAddresses,
         bucket: String,
         secrets: Vec<String>,
     },
@@ -99,7 +98,7 @@ impl Bucket {
 
     fn get_relative_path(&self, name: &str) -> String {
         match name {
-            names::IDENTITY => name.into(),
+            names::IDENTITY | names::CONFIRMATION => name.into(),
             _ => format!("{}/{name}", self.genesis_hash),
         }
     }
@@ -241,9 +240,18 @@ impl Bucket {
 
     /// Creates or replaces an object atomically and durably.
     pub fn write_object(&self, name: &str, bytes: Bytes) -> Result<()> {
+        self.write_timed_object(name, bytes, TRANSFER_TIMEOUT)
+    }
+
+    /// Is like [`Bucket::write_object`], with the timeout of one request.
+    pub fn write_small_object(&self, name: &str, bytes: Bytes) -> Result<()> {
+        self.write_timed_object(name, bytes, REQUEST_TIMEOUT)
+    }
+
+    fn write_timed_object(&self, name: &str, bytes: Bytes, timeout: Duration) -> Result<()> {
         self.check_writable(name)?;
         let (path, length) = (self.get_path(name), bytes.len() as u64);
-        self.run_request(name, TRANSFER_TIMEOUT, self.store.put(&path, bytes.into()))?;
+        self.run_request(name, timeout, self.store.put(&path, bytes.into()))?;
         self.written_bytes.fetch_add(length, Ordering::Relaxed);
         Ok(())
     }

@@ -2,11 +2,13 @@
 //!
 //! A device number does not identify a disk: each partition, logical volume, btrfs subvolume and overlay
 //! has its own. So a directory is traced through its mount to the disks, the pool or the server below it.
+//! A mount that cannot be traced may be on any disk.
 //! The formats are those of `proc_pid_mountinfo(5)` and of the kernel's `sysfs-block`.
 
 use std::collections::BTreeSet;
 use std::fs::read_to_string;
 use std::io;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,17 +17,31 @@ use borsh::{BorshDeserialize, BorshSerialize};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum FailureDomain {
     Memory,
-    /// An overlay or an unknown mount, whose files can be on any disk of this machine.
+    /// An overlay, a loop device, a FUSE mount or an unknown one, whose files can be on any disk of this
+    /// machine.
     AnyDisk,
-    /// The names of this machine's file systems, pools and disks.
+    /// The names of this machine's pools and disks.
     Disks(BTreeSet<String>),
-    Server(String),
+    /// The names and the addresses of a server.
+    Server(BTreeSet<String>),
+}
+
+const LOOPBACK_HOST: &str = "localhost";
+
+/// Returns one spelling of a host name or an IP address, and one name for all loopback addresses.
+pub fn normalize_host(host: &str) -> String {
+    match host.trim_matches(['[', ']']).parse::<IpAddr>().map(|address| address.to_canonical()) {
+        Ok(address) if address.is_loopback() || address.is_unspecified() => LOOPBACK_HOST.into(),
+        Ok(address) => address.to_string(),
+        Err(_) => host.trim_end_matches('.').to_lowercase(),
+    }
 }
 
 impl FailureDomain {
     pub fn overlaps_domain(&self, other: &Self) -> bool {
         match (self, other) {
-            (Self::Disks(names), Self::Disks(other_names)) => !names.is_disjoint(other_names),
+            (Self::Disks(names), Self::Disks(other_names))
+            | (Self::Server(names), Self::Server(other_names)) => !names.is_disjoint(other_names),
             (Self::AnyDisk, Self::Disks(_)) | (Self::Disks(_), Self::AnyDisk) => true,
             _ => self == other,
         }
@@ -35,10 +51,12 @@ impl FailureDomain {
     pub fn find_uncounted_reason(&self, data_domain: &Self) -> Option<&'static str> {
         match (self, data_domain) {
             (Self::Memory, _) => Some("it is in memory"),
-            (Self::AnyDisk, _) => Some("it is on an overlay, whose disk is unknown"),
-            (Self::Disks(_), Self::AnyDisk) => Some(
-                "data_directory is on an overlay or an unknown mount, which may share its disk",
-            ),
+            (Self::AnyDisk, _) => {
+                Some("its disk is unknown, as that of an overlay, a loop device or a FUSE mount is")
+            }
+            (Self::Disks(_), Self::AnyDisk) => {
+                Some("the disk of data_directory is unknown, and may be its own")
+            }
             _ if self.overlaps_domain(data_domain) => {
                 Some("it is on the file system or the disk of data_directory")
             }
@@ -76,6 +94,8 @@ pub struct Mount {
     /// `MAJOR:MINOR` of the file system, which all subvolumes of a btrfs share.
     device: String,
     file_system_type: String,
+    /// The comma-separated options of the file system.
+    options: String,
 }
 
 fn list_directory(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
@@ -116,7 +136,7 @@ impl Mount {
     fn find_existing(directory: &Path) -> io::Result<Self> {
         let device = std::os::unix::fs::MetadataExt::dev(&directory.metadata()?).to_string();
         let location = MountLocation { source: device.clone(), ..MountLocation::default() };
-        Ok(Self { location, device, file_system_type: String::new() })
+        Ok(Self { location, device, file_system_type: String::new(), options: String::new() })
     }
 
     #[cfg(target_os = "linux")]
@@ -148,33 +168,51 @@ impl Mount {
         let mut fields = file_system_fields.split(' ').map(String::from);
         let (file_system_type, source) = (fields.next()?, fields.next()?);
         let location = MountLocation { source, root, mount_point };
-        Some(Self { location, device, file_system_type })
+        Some(Self { location, device, file_system_type, options: fields.next()? })
     }
 
     pub fn find_domain(&self) -> FailureDomain {
         self.find_domain_in(Path::new("/sys"))
     }
 
+    fn find_option(&self, name: &str) -> Option<&str> {
+        self.options.split(',').find_map(|option| option.strip_prefix(name)?.strip_prefix('='))
+    }
+
+    /// The source is `HOST:/EXPORT` or `//HOST/SHARE`. This machine's own export can be on any disk.
+    fn find_server_domain(&self) -> FailureDomain {
+        let host = self.location.source.trim_start_matches('/').split('/').next();
+        let hosts = [host.map(|host| host.trim_end_matches(':')), self.find_option("addr")];
+        let names = BTreeSet::from_iter(hosts.into_iter().flatten().map(normalize_host));
+        let own_names = [Some(LOOPBACK_HOST), self.find_option("clientaddr")];
+        match own_names.into_iter().flatten().any(|name| names.contains(&normalize_host(name))) {
+            true => FailureDomain::AnyDisk,
+            false => FailureDomain::Server(names),
+        }
+    }
+
     fn find_domain_in(&self, sysfs: &Path) -> FailureDomain {
-        let (source, mut names) = (&self.location.source, BTreeSet::from([self.device.clone()]));
-        let get_prefix = |text: &str, separator| text.split(separator).next().map(String::from);
+        let (source, mut names) = (&self.location.source, BTreeSet::new());
         let mut devices = vec![sysfs.join("dev/block").join(&self.device)];
         match &*self.file_system_type {
             "tmpfs" | "ramfs" | "devtmpfs" | "rootfs" => return FailureDomain::Memory,
-            "overlay" | "fuse.fuse-overlayfs" | "ecryptfs" => return FailureDomain::AnyDisk,
-            "nfs" | "nfs4" | "cifs" | "smb3" => {
-                let host = get_prefix(source.trim_start_matches('/'), '/').unwrap_or_default();
-                return FailureDomain::Server(host.trim_end_matches(':').to_lowercase());
-            }
-            "zfs" => names.extend(get_prefix(source, '/').map(|pool| format!("pool {pool}"))),
+            "nfs" | "nfs4" | "cifs" | "smb3" => return self.find_server_domain(),
+            "zfs" => names.extend(source.split('/').next().map(|pool| format!("pool {pool}"))),
             "virtiofs" | "9p" => _ = names.insert("the host of this virtual machine".into()),
             "btrfs" => devices = list_btrfs_devices(sysfs, source),
             _ => {}
         }
         devices.iter().for_each(|device| collect_disks(device, &mut names));
-        match names.iter().any(|name| name.starts_with("ram") || name.starts_with("zram")) {
-            true => FailureDomain::Memory,
-            false => FailureDomain::Disks(names),
+        let has_driver = |drivers: &[&str]| {
+            names.iter().any(|name| drivers.iter().any(|driver| name.starts_with(driver)))
+        };
+        if has_driver(&["ram", "zram"]) {
+            FailureDomain::Memory
+        } else if names.is_empty() || has_driver(&["loop", "nbd", "ublk"]) {
+            // A file or a process serves those devices.
+            FailureDomain::AnyDisk
+        } else {
+            FailureDomain::Disks(names)
         }
     }
 }
@@ -212,13 +250,23 @@ mod tests {
         for partition in ["sda/sda1", "sda/sda2", "sda/sda3", "sdb/sdb1", "sdc/sdc1", "sdc/sdc2"] {
             std::fs::create_dir_all(get_path(partition).join("partition"))?;
         }
-        for directory in
-            ["dm-0/slaves", "dm-1/slaves", "dm-1/dm", "zram0", "dev/block", "fs/btrfs/id/devices"]
-        {
+        for directory in [
+            "loop0",
+            "dm-2/slaves",
+            "dm-0/slaves",
+            "dm-1/slaves",
+            "dm-1/dm",
+            "zram0",
+            "dev/block",
+            "fs/btrfs/id/devices",
+        ] {
             std::fs::create_dir_all(get_path(directory))?;
         }
         std::fs::write(get_path("dm-1/dm/name"), "encrypted\n")?;
         for (link, target) in [
+            ("dev/block/7:0", "loop0"),
+            ("dev/block/253:2", "dm-2"),
+            ("dm-2/slaves/loop0", "loop0"),
             ("dev/block/8:1", "sda/sda1"),
             ("dev/block/8:2", "sda/sda2"),
             ("dev/block/8:33", "sdc/sdc1"),
@@ -262,6 +310,36 @@ mod tests {
             ["1", "2", "3"].map(|id| Mount::parse(table, id).unwrap().find_domain_in(sysfs.path()));
         assert!(virtiofs.overlaps_domain(&plan9));
         assert_eq!(ecryptfs, FailureDomain::AnyDisk);
+    }
+
+    fn find_line_domain(line: &str) -> FailureDomain {
+        let mount = Mount::parse(&format!("1 0 {line}"), "1").unwrap();
+        mount.find_domain_in(create_sysfs().unwrap().path())
+    }
+
+    #[test]
+    fn a_mount_that_cannot_be_traced_to_a_disk_or_another_machine_is_no_copy() {
+        for line in [
+            "7:0 / /loop rw - ext4 /dev/loop0 rw",
+            "253:2 / /volume rw - ext4 /dev/mapper/on-loop rw",
+            "8:99 / /hidden rw - ext4 /dev/sdg3 rw",
+            "0:50 / /btrfs rw - btrfs /dev/root rw",
+            "0:51 / /bindfs rw - fuse /var/source rw",
+            "0:52 / /ceph rw - ceph 192.0.2.1:/ rw",
+            "0:53 / /loopback rw - cifs //files.example/share rw,addr=127.0.1.1",
+            "0:54 / /own rw - nfs4 files.example:/ rw,clientaddr=192.0.2.1,addr=192.0.2.1",
+        ] {
+            assert_eq!(find_line_domain(line), FailureDomain::AnyDisk, "{line}");
+        }
+    }
+
+    #[test]
+    fn two_names_of_one_address_are_one_file_server() {
+        let [first, second, other] = [("a", 1), ("b", 1), ("c", 2)].map(|(host, number)| {
+            let options = format!("rw,clientaddr=192.0.2.9,addr=192.0.2.{number}");
+            find_line_domain(&format!("0:50 / /export rw - nfs4 {host}.example:/ {options}"))
+        });
+        assert!(first.overlaps_domain(&second) && !first.overlaps_domain(&other));
     }
 
     #[test]

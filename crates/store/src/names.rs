@@ -1,9 +1,12 @@
-//! The names of the objects. All but [`IDENTITY`] are below a directory named by the genesis hash.
+//! The names of the objects. All but [`IDENTITY`] and [`CONFIRMATION`] are below a directory named by the
+//! genesis hash.
 
 use handoff_types::{Epoch, Hash};
 
 /// Random bytes, by which a node recognizes one store under two addresses, or an emptied one.
 pub const IDENTITY: &str = "identity";
+/// The operator creates this object, with any content, to state that the store's disk is in place.
+pub const CONFIRMATION: &str = "confirmed";
 /// A node that finds damage which it cannot repair creates an empty object here.
 pub const REPAIR_DIRECTORY: &str = "repairs";
 pub const SNAPSHOT_DIRECTORY: &str = "snapshots";
@@ -55,6 +58,10 @@ pub fn parse_snapshot(name: &str) -> Option<(u64, Hash)> {
 
 pub fn format_snapshot_claim(hour: u64) -> String {
     format!("claims/{hour:08}")
+}
+
+pub fn format_counter(id: Hash, slot: bool) -> String {
+    format!("counters/{id}-{}", u8::from(slot))
 }
 
 pub fn format_repair_request(index: u64) -> String {

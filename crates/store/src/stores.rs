@@ -1,6 +1,7 @@
 //! A node's stores, and what its tasks have learned about them.
 
 use std::collections::BTreeMap;
+use std::mem::discriminant;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -20,7 +21,8 @@ use crate::bucket::{Bucket, ReadVariable};
 use crate::catalog::{find_covering_subtrees, get_subtree_positions};
 use crate::domain::{FailureDomain, Mount};
 use crate::error::Result;
-use crate::{StoreConfig, StoreError};
+use crate::tasks::Counter;
+use crate::{StoreConfig, StoreError, names};
 
 /// A verification counts for this long after the store last showed the same object.
 const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(5);
@@ -53,12 +55,23 @@ pub(crate) struct Damage {
     pub retry_at: Instant,
 }
 
+/// Whether a mount may yet hide the objects of a store. All but an established one are *provisional*.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum IdentityStatus {
+    /// The operator has confirmed the store, or release 0.6.0 has used it on this node.
+    Established,
+    /// It is the first identity that this node has found at the store's `url`.
+    Initial,
+    Replacement,
+}
+
 #[derive(Clone)]
 pub(crate) struct Identity {
     pub hash: Hash,
     pub domain: FailureDomain,
-    /// The record that marks a directory as provisional: a mount may yet hide its objects.
-    pub marker_path: Option<String>,
+    pub status: IdentityStatus,
+    /// The keys of the publishers' records derive from it.
+    pub progress_key: Hash,
 }
 
 #[derive(Default)]
@@ -66,8 +79,7 @@ pub(crate) struct StoreState {
     pub identity: Option<Identity>,
     /// The identity that a directory on this node's disk had, which is known also if it fails.
     pub recorded_local_identity: Option<Hash>,
-    /// A provisional identity whose marker does not fit on the full disk.
-    pub unmarked_identity: Option<Hash>,
+    pub counter: Option<Counter>,
     /// The identities of other stores that this store's bucket lacks, the newest first.
     pub absent_identities: Vec<Hash>,
     pub responded_at: Option<Instant>,
@@ -120,9 +132,8 @@ impl StoreState {
         damaged.map(|(index, _)| *index)
     }
 
-    /// Whether the store has an identity that is not provisional.
-    fn is_established(&self) -> bool {
-        self.identity.as_ref().is_some_and(|identity| identity.marker_path.is_none())
+    fn get_identity_status(&self) -> Option<IdentityStatus> {
+        self.identity.as_ref().map(|identity| identity.status)
     }
 
     fn has_recent_verification(&self, index: u64) -> bool {
@@ -133,7 +144,10 @@ impl StoreState {
     /// Discards what is known about the objects, unless `identity` is the present one.
     pub fn update_identity(&mut self, identity: Identity) {
         let is_same = (self.identity.as_ref()).is_some_and(|present| {
-            (present.hash, &present.domain) == (identity.hash, &identity.domain)
+            // A server gains addresses.
+            present.hash == identity.hash
+                && discriminant(&present.domain) == discriminant(&identity.domain)
+                && present.domain.overlaps_domain(&identity.domain)
         });
         self.identity = Some(identity);
         if !is_same {
@@ -198,8 +212,6 @@ pub struct StoreTraffic {
 pub struct Stores {
     pub(crate) stores: Vec<Store>,
     pub(crate) data_domain: FailureDomain,
-    /// It is `None` until the first store is identified.
-    pub(crate) has_earlier_stores: Mutex<Option<bool>>,
     /// The subtrees that pruning needs verified, the most urgent first.
     pub(crate) demand: Mutex<Vec<u64>>,
     pub(crate) retained_start: AtomicU64,
@@ -234,6 +246,18 @@ pub(crate) fn join_subtrees(indices: impl Iterator<Item = u64>) -> Vec<Range<u64
     ranges
 }
 
+/// Whether the `holders` of a subtree keep it if a mount hides it in a provisional store. Each is the
+/// status and the `copy_index` of a store. Two new stores that are independent do not lack their disks at
+/// once. Replacements prove nothing, since two stores can lose their disks one after the other.
+fn has_reliable_copy(mut holders: impl Iterator<Item = (IdentityStatus, usize)>) -> bool {
+    let mut initial_index = None;
+    holders.any(|(status, copy_index)| match status {
+        IdentityStatus::Established => true,
+        IdentityStatus::Initial => *initial_index.get_or_insert(copy_index) != copy_index,
+        IdentityStatus::Replacement => false,
+    })
+}
+
 impl Stores {
     /// Checks the nonempty `configs` and their credentials, and sends no request. Each thread that works
     /// for the stores calls `lower_thread_priority`.
@@ -255,7 +279,6 @@ impl Stores {
         let mut stores = Self {
             stores: Vec::new(),
             data_domain,
-            has_earlier_stores: Mutex::default(),
             demand: Mutex::default(),
             retained_start: u64::MAX.into(),
             is_restoring: false.into(),
@@ -335,33 +358,45 @@ impl ObjectStores for Stores {
         let states: Vec<_> = guards.iter().map(|state| &**state).collect();
         let groups = self.group_copies(&states);
         let is_recent = |time: Instant| time.elapsed() < CONFIRMATION_LIFETIME;
-        let established = Vec::from_iter(states.iter().filter(|state| state.is_established()));
-        let is_established_store_failing = states.iter().all(|state| {
-            state.errors.contains_key(&Task::Verifier)
-                || (state.identity.is_some() && !state.is_established())
-        });
+        let find_local_reason = |state: &StoreState| {
+            state.identity.as_ref()?.domain.find_uncounted_reason(&self.data_domain)
+        };
+        // A store that would be lost with this node's disk supports no other.
+        let is_supported = |is_holder: &dyn Fn(&StoreState) -> bool| {
+            let holders = (states.iter().zip(&groups))
+                .filter(|(state, _)| find_local_reason(state).is_none() && is_holder(state));
+            has_reliable_copy(
+                holders.filter_map(|(state, group)| Some((state.get_identity_status()?, *group))),
+            )
+        };
+        let is_working = |state: &StoreState| !state.errors.contains_key(&Task::Verifier);
+        let may_have_support = is_supported(&is_working)
+            || states.iter().any(|state| state.identity.is_none() && is_working(state));
         let build_report = |(index, state): (usize, &StoreState)| {
-            let local_reason = (state.identity.as_ref())
-                .and_then(|identity| identity.domain.find_uncounted_reason(&self.data_domain));
+            let local_reason = find_local_reason(state);
             let mut others =
                 (0..states.len()).filter(|other| *other != index && groups[index] != index);
             let shared_reason = others.find_map(|other_index| {
                 let reason = self.find_shared_reason(&states, [index, other_index])?;
                 Some(format!("{reason} {}", self.stores[other_index].bucket.name))
             });
-            let marker_path =
-                state.identity.as_ref().and_then(|identity| identity.marker_path.as_ref());
-            let provisional_reason = marker_path.filter(|_| is_established_store_failing).map(|path| {
+            let is_established = state.get_identity_status() == Some(IdentityStatus::Established);
+            let needs_confirmation =
+                state.identity.is_some() && !is_established && !may_have_support;
+            let provisional_reason = needs_confirmation.then(|| {
                 format!(
-                    "its `identity` is new to this node, as that of an unmounted disk would be: mount \
-                     the disk, or delete {path} in data_directory if the store is new or emptied"
+                    "it is provisional, because a store without its disk looks like a new one: \
+                     check that its disk is mounted, and create an empty file or object `{}` beside \
+                     its `identity`",
+                    names::CONFIRMATION
                 )
             });
-            // No subtree is pruned on the evidence of provisional directories alone.
             let verified = state.verifications.keys().copied().filter(|index| {
-                state.has_recent_verification(*index)
-                    && established.iter().any(|other| other.has_recent_verification(*index))
+                let is_holder = |state: &StoreState| state.has_recent_verification(*index);
+                is_holder(state) && (is_established || is_supported(&is_holder))
             });
+            let reasons = [local_reason.map(String::from).or(shared_reason), provisional_reason];
+            let reasons = Vec::from_iter(reasons.into_iter().flatten());
             let count_entries = |positions: &Vec<Range<u64>>| {
                 positions.iter().map(|range| range.end - range.start).sum()
             };
@@ -383,9 +418,7 @@ impl ObjectStores for Stores {
                     && state.errors.is_empty(),
                 status: StoreStatus {
                     name: self.stores[index].bucket.name.clone(),
-                    uncounted_reason: provisional_reason
-                        .or(local_reason.map(String::from))
-                        .or(shared_reason),
+                    uncounted_reason: (!reasons.is_empty()).then(|| reasons.join(", and ")),
                     error: state.errors.values().next().cloned(),
                     unpublished_entry_count: state.absent_positions.as_ref().map(count_entries),
                     damaged_positions: join_subtrees(state.iter_damaged()),

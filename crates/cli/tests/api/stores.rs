@@ -3,6 +3,7 @@
 mod s3;
 
 use std::num::NonZeroUsize;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -31,6 +32,11 @@ async fn restart_node(local: &LocalNode, edit: impl FnOnce(&mut Config)) -> Resu
     stop_node(local).await?;
     edit_config(local, edit)?;
     local.start_process().await.map(drop)
+}
+
+fn create_store(directory: &Path) -> Result<()> {
+    std::fs::create_dir(directory)?;
+    Ok(std::fs::write(directory.join("confirmed"), "")?)
 }
 
 fn get_depositor() -> AccountId {
@@ -135,7 +141,7 @@ async fn a_directory_on_the_own_disk_serves_pruned_entries_but_is_no_further_cop
     let (local, archive, node) = (&cluster.nodes[0], &cluster.nodes[3], cluster.get_node(0));
     let (store, archive_address) =
         (cluster.directory.path().join("a \"store\""), archive.node.peer_address.clone());
-    std::fs::create_dir(&store)?;
+    create_store(&store)?;
     let store_config = StoreConfig::new(store.to_str().context("the path is not UTF-8")?);
     cluster.nodes[..3].iter().try_for_each(|local| enable_pruning(local, None))?;
     edit_config(local, |config| {
@@ -190,7 +196,7 @@ async fn a_recovery_loses_nothing_that_only_a_store_holds() -> Result<()> {
     let cluster = Cluster::create(SHORT_EPOCH_MS, |_| {})?;
     let (store, moved_store) =
         ["store", "moved"].map(|name| cluster.directory.path().join(name)).into();
-    std::fs::create_dir(&store)?;
+    create_store(&store)?;
     let store_config = StoreConfig::new(store.to_str().context("the path is not UTF-8")?);
     for local in &cluster.nodes {
         enable_pruning(local, Some(Vec::new()))?;

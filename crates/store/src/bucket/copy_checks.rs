@@ -89,7 +89,7 @@ impl Bucket {
     /// Also returns the mount of a directory.
     pub fn find_failure_domain(&self) -> Result<(FailureDomain, Option<MountLocation>)> {
         let directory = match &self.backend {
-            Backend::S3 { domain, .. } => return Ok((domain.clone(), None)),
+            Backend::S3 { addresses, .. } => return Ok((addresses.get_domain(), None)),
             Backend::Directory(path) => path.clone(),
         };
         let find_domain = move || {
@@ -102,6 +102,13 @@ impl Bucket {
     /// Returns the hash of [`names::IDENTITY`].
     pub fn read_identity(&self) -> Result<Hash> {
         Ok(hash_parts(&[&self.read_object(names::IDENTITY, MAX_IDENTITY_BYTES)?.0]))
+    }
+
+    pub fn has_confirmation(&self) -> Result<bool> {
+        match self.read_metadata(names::CONFIRMATION) {
+            Err(StoreError::Missing { .. }) => Ok(false),
+            result => result.map(|_| true),
+        }
     }
 
     pub fn read_or_create_identity(&self) -> Result<Hash> {

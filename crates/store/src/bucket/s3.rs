@@ -3,19 +3,27 @@
 //! The client always has static credentials and follows no redirect. So it contacts only its endpoint, or
 //! the proxy in the environment, and never the instance metadata service that the library would fall back to.
 
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::client::{HttpClient, HttpConnector};
 use object_store::{ClientOptions, RetryConfig};
+use parking_lot::Mutex;
 use reqwest::Url;
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 
 use super::response_limits::LimitedClient;
-use super::{Backend, FailureDomain, REQUEST_TIMEOUT, ReadVariable};
+use super::{Backend, REQUEST_TIMEOUT, ReadVariable};
 use crate::StoreConfig;
 use crate::config::parse_endpoint;
+use crate::domain::{FailureDomain, normalize_host};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A server keeps at most this many names and addresses.
+const MAX_ADDRESS_COUNT: usize = 256;
 
 #[derive(Debug)]
 struct Connector(reqwest::Client);
@@ -39,13 +47,54 @@ fn is_amazon_s3(host: &str) -> bool {
     }
 }
 
-/// Returns the server behind `endpoint`, which may be one machine. Amazon's buckets share none.
-fn find_server(endpoint: &Url) -> Option<String> {
-    let host = endpoint.host_str().unwrap_or_default().trim_end_matches('.');
-    let is_loopback = ["localhost", "127.0.0.1", "[::1]"].contains(&host);
-    let port = endpoint.port_or_known_default().unwrap_or_default();
-    (!is_amazon_s3(host))
-        .then(|| format!("{}:{port}", if is_loopback { "localhost" } else { host }))
+/// The resolver of a bucket's client. It keeps each address of the server, which two host names can
+/// share. With round-robin DNS, a single response would not show that.
+#[derive(Clone)]
+pub(super) struct ServerAddresses {
+    /// The host and the port of a server that may be one machine. Amazon's buckets share none.
+    server: Option<(String, u16)>,
+    names: Arc<Mutex<BTreeSet<String>>>,
+}
+
+impl ServerAddresses {
+    fn new(endpoint: Option<&Url>, bucket: &str) -> Self {
+        let server = endpoint.and_then(|url| {
+            let host = url.host_str().filter(|host| !is_amazon_s3(host.trim_end_matches('.')))?;
+            Some((normalize_host(host), url.port_or_known_default()?))
+        });
+        let name = match &server {
+            Some((host, port)) => format!("{host}:{port}"),
+            None => format!("s3://{bucket}"),
+        };
+        Self { server, names: Arc::new(Mutex::new([name].into())) }
+    }
+
+    pub fn get_domain(&self) -> FailureDomain {
+        FailureDomain::Server(self.names.lock().clone())
+    }
+
+    /// Ignores the `addresses` of another `host`, which is a proxy.
+    fn record_addresses(&self, host: &str, addresses: &[SocketAddr]) {
+        if let Some((_, port)) =
+            self.server.as_ref().filter(|(own, _)| *own == normalize_host(host))
+        {
+            let mut names = self.names.lock();
+            for address in addresses.iter().take(MAX_ADDRESS_COUNT - names.len()) {
+                names.insert(format!("{}:{port}", normalize_host(&address.ip().to_string())));
+            }
+        }
+    }
+}
+
+impl Resolve for ServerAddresses {
+    fn resolve(&self, name: Name) -> Resolving {
+        let resolver = self.clone();
+        Box::pin(async move {
+            let addresses = Vec::from_iter(tokio::net::lookup_host((name.as_str(), 0)).await?);
+            resolver.record_addresses(name.as_str(), &addresses);
+            Ok(Box::new(addresses.into_iter()) as Addrs)
+        })
+    }
 }
 
 pub(super) fn build_client(
@@ -91,7 +140,9 @@ pub(super) fn build_client(
     // This fails only if the process already has a provider.
     #[allow(deprecated, reason = "the node links ring already, and the objects are public")]
     rustls::crypto::ring::default_provider().install_default().ok();
+    let addresses = ServerAddresses::new(endpoint.as_ref(), &bucket);
     let mut client = reqwest::Client::builder()
+        .dns_resolver(addresses.clone())
         .redirect(reqwest::redirect::Policy::none())
         .connect_timeout(CONNECT_TIMEOUT)
         .http1_only();
@@ -113,7 +164,6 @@ pub(super) fn build_client(
             retry_timeout: REQUEST_TIMEOUT,
             ..Default::default()
         });
-    let server = endpoint.as_ref().and_then(find_server).unwrap_or(format!("s3://{bucket}"));
     let endpoint = endpoint.map(String::from);
     if let Some(endpoint) = &endpoint {
         builder = builder.with_endpoint(endpoint);
@@ -133,13 +183,34 @@ pub(super) fn build_client(
     }
     let store = builder.build().map_err(|error| error.to_string())?;
     let secrets = token.into_iter().chain([secret_key, key_id]).collect();
-    Ok((Backend::S3 { domain: FailureDomain::Server(server), bucket, secrets }, store))
+    Ok((Backend::S3 { addresses, bucket, secrets }, store))
 }
 
 #[cfg(test)]
 mod tests {
-    fn find_server(host: &str) -> Option<String> {
-        super::find_server(&format!("http://{host}:9000").parse().unwrap())
+    use super::*;
+
+    fn create_addresses(host: &str) -> ServerAddresses {
+        ServerAddresses::new(Some(&format!("http://{host}:9000").parse().unwrap()), "bucket")
+    }
+
+    fn find_server(host: &str) -> Option<(String, u16)> {
+        create_addresses(host).server
+    }
+
+    #[test]
+    fn two_names_are_one_server_once_they_have_had_a_common_address() {
+        let [first, second] = ["first.example", "second.example."].map(create_addresses);
+        let [shared, other] = ["192.0.2.1:0", "192.0.2.2:0"].map(|text| [text.parse().unwrap()]);
+        let is_shared = || first.get_domain().overlaps_domain(&second.get_domain());
+        first.record_addresses("first.example", &shared);
+        second.record_addresses("proxy.example", &shared);
+        assert!(!is_shared());
+        for addresses in [shared, other] {
+            second.record_addresses("second.example.", &addresses);
+            assert!(is_shared());
+        }
+        assert!(first.get_domain().overlaps_domain(&create_addresses("192.0.2.1").get_domain()));
     }
 
     #[test]

@@ -1,41 +1,34 @@
 //! Recognizing a store, so that nothing which takes its `url` for a while counts as that store.
+//!
+//! An unmounted mount point, and a server without its disk, respond like a new store. The next mount
+//! would hide what was pruned into them, so only the operator can establish an identity.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::hash_parts;
 use handoff_storage::StoreCatalog;
 use handoff_types::Hash;
 
+use crate::bucket::Bucket;
 use crate::domain::MountLocation;
 use crate::error::Result;
-use crate::stores::{Identity, Store};
+use crate::stores::{Identity, IdentityStatus, Store};
 use crate::{StoreError, StoredLog};
 
-/// What the data directory records about the directory at one path.
+/// What the data directory records about the store at one `url`.
 #[derive(PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct DirectoryRecord {
+struct StoreRecord {
     identity: Hash,
-    location: MountLocation,
-}
-
-/// Returns the key of the record that marks the directory with `identity` as provisional.
-fn compute_marker_key(identity: Hash) -> Hash {
-    hash_parts(&[&identity.0, b"provisional"])
+    first_identity: Hash,
+    is_established: bool,
+    /// It is `None` for a bucket.
+    location: Option<MountLocation>,
 }
 
 impl StoredLog {
-    /// Whether the node had a record of any store before this process wrote one.
-    fn has_earlier_stores(&self) -> Result<bool> {
-        let mut cached = self.stores.has_earlier_stores.lock();
-        let has_records = match *cached {
-            Some(has_records) => has_records,
-            None => !self.catalog.list_progress_paths()?.is_empty(),
-        };
-        Ok(*cached.insert(has_records))
-    }
-
-    /// Whether a publisher of this node, in any release, has a record for `identity`.
-    fn has_used_identity(&self, identity: Hash) -> Result<bool> {
-        let suffixes: [&[u8]; 4] = [b"epochs", &[0], &[1], b"confirmed"];
+    /// Whether release 0.6.0 has published under `identity` on this node. Later releases keep the
+    /// records of other identities under [`Identity::progress_key`].
+    fn has_legacy_progress(&self, identity: Hash) -> Result<bool> {
+        let suffixes: [&[u8]; 3] = [b"epochs", &[0], &[1]];
         for suffix in suffixes {
             if self.catalog.has_progress(hash_parts(&[&identity.0, suffix]))? {
                 return Ok(true);
@@ -46,7 +39,7 @@ impl StoredLog {
 
     /// Returns whether the record is written. A store that is added to empty a full disk must work
     /// before its records fit.
-    fn write_record(&self, key: Hash, record: &impl BorshSerialize) -> Result<bool> {
+    pub(super) fn write_record(&self, key: Hash, record: &impl BorshSerialize) -> Result<bool> {
         match self.catalog.write_progress(key, record) {
             Ok(()) => Ok(true),
             Err(_) if self.history.is_disk_full() => Ok(false),
@@ -54,75 +47,82 @@ impl StoredLog {
         }
     }
 
-    /// Whether the directory with the identity `hash` may take the place of `previous` on `location`.
-    fn is_valid_move(
+    /// Returns the identity of a directory that has moved from `old_location` to `location`, or `None`
+    /// if another mount may have taken the place of the store of `previous`.
+    fn read_moved_identity(
         &self,
-        previous: &DirectoryRecord,
-        hash: Hash,
-        location: &MountLocation,
-    ) -> Result<bool> {
-        if hash == previous.identity {
+        bucket: &Bucket,
+        previous: &StoreRecord,
+        [old_location, location]: [&MountLocation; 2],
+    ) -> Result<Option<Hash>> {
+        let hash = match bucket.read_identity() {
+            Err(error) if !error.is_damage() => return Err(error),
+            result => result.ok(),
+        };
+        if hash == Some(previous.identity) {
             // An old copy of the store below its mount point has the same identity.
-            return Ok(!location.is_covered_by(&previous.location));
+            return Ok(hash.filter(|_| !location.is_covered_by(old_location)));
         }
-        Ok(self.catalog.has_progress(compute_marker_key(previous.identity))?
-            && self.has_used_identity(hash)?)
+        let is_valid = !previous.is_established
+            && (bucket.has_confirmation()?
+                || hash.map_or(Ok(false), |hash| self.has_legacy_progress(hash))?);
+        is_valid.then(|| bucket.read_or_create_identity()).transpose()
     }
 
-    /// Reads the identity of `store`, and creates that of a new or emptied one.
-    ///
-    /// An unmounted mount point looks like an emptied store, and the next mount would hide what was
-    /// pruned into it. So a directory may change its identity or its mount, but not both at once.
-    ///
-    /// The mount is no evidence if it is a file server's, or if the node has no record of it. So an
-    /// identity that a directory gets after the node has used another is provisional, until the
-    /// operator deletes its marker.
-    pub(super) fn identify_store(&self, Store { bucket, state }: &Store) -> Result<Identity> {
-        let has_earlier_stores = self.has_earlier_stores()?;
+    /// Reads the identity of `store`, and creates that of a new or emptied one. A directory may change
+    /// its identity or its mount, but not both at once.
+    pub(super) fn identify_store(&self, store: &Store) -> Result<Identity> {
+        let Store { bucket, state } = store;
+        let report_failure = |cause| StoreError::Unavailable { store: bucket.name.clone(), cause };
         let (domain, location) = bucket.find_failure_domain()?;
-        let (Some(directory), Some(location)) = (bucket.get_directory(), location) else {
-            let hash = bucket.read_or_create_identity()?;
-            return Ok(Identity { hash, domain, marker_path: None });
+        let key = match bucket.get_directory() {
+            Some(path) => hash_parts(&[b"directory", path.as_os_str().as_encoded_bytes()]),
+            None => hash_parts(&[b"bucket", bucket.name.as_bytes()]),
         };
-        let key = hash_parts(&[b"directory", directory.as_os_str().as_encoded_bytes()]);
-        let previous: Option<DirectoryRecord> = self.catalog.read_progress(key)?;
+        let previous: Option<StoreRecord> = self.catalog.read_progress(key)?;
         let is_local = domain.find_uncounted_reason(&self.stores.data_domain).is_some();
         state.lock().recorded_local_identity =
             previous.as_ref().filter(|_| is_local).map(|previous| previous.identity);
-        let hash = match previous.as_ref().filter(|previous| previous.location != location) {
-            None => bucket.read_or_create_identity()?,
-            Some(previous) => match bucket.read_identity() {
-                Ok(hash) if self.is_valid_move(previous, hash, &location)? => hash,
-                Err(error) if !error.is_damage() => return Err(error),
-                _ => {
-                    let cause = format!(
-                        "it was on {}, and {location} is in its place: mount it, or delete {} in \
+        let hash = match (&previous, &location) {
+            (Some(previous @ StoreRecord { location: Some(old), .. }), Some(new)) if old != new => {
+                self.read_moved_identity(bucket, previous, [old, new])?.ok_or_else(|| {
+                    report_failure(format!(
+                        "it was on {old}, and {new} is in its place: mount it, or delete {} in \
                          data_directory if the store is replaced",
-                        previous.location,
                         StoreCatalog::get_progress_path(key)
-                    );
-                    return Err(StoreError::Unavailable { store: bucket.name.clone(), cause });
-                }
-            },
+                    ))
+                })?
+            }
+            _ => bucket.read_or_create_identity()?,
         };
-        if bucket.find_failure_domain()?.1.as_ref() != Some(&location) {
-            let cause = format!("it is no longer on {location}");
-            return Err(StoreError::Unavailable { store: bucket.name.clone(), cause });
+        let is_legacy = self.has_legacy_progress(hash)?;
+        let first_identity = previous.as_ref().map_or(hash, |previous| previous.first_identity);
+        let mut is_established = is_legacy
+            || previous
+                .as_ref()
+                .is_some_and(|record| record.identity == hash && record.is_established);
+        self.load_counter(store, hash)?;
+        if !is_established && bucket.has_confirmation()? {
+            // The confirmation may be on a disk that was mounted after the identity was read.
+            store.check_identity(hash)?;
+            is_established = true;
         }
-        let marker_key = compute_marker_key(hash);
-        let is_changed =
-            previous.as_ref().map_or(has_earlier_stores, |previous| previous.identity != hash);
-        let is_marker_due = state.lock().unmarked_identity == Some(hash)
-            || (is_changed && !self.has_used_identity(hash)?);
-        let is_unmarked = is_marker_due && !self.write_record(marker_key, &())?;
-        state.lock().unmarked_identity = is_unmarked.then_some(hash);
-        let record = DirectoryRecord { identity: hash, location };
-        if previous.as_ref() != Some(&record) && !is_unmarked {
+        // The addresses of a server are known only after a request.
+        let (domain, later_location) = bucket.find_failure_domain()?;
+        if later_location != location {
+            return Err(report_failure("its mount has changed during a request".into()));
+        }
+        let record = StoreRecord { identity: hash, first_identity, is_established, location };
+        if previous.as_ref() != Some(&record) {
             self.write_record(key, &record)?;
         }
-        let marker_path = (is_unmarked || self.catalog.has_progress(marker_key)?)
-            .then(|| StoreCatalog::get_progress_path(marker_key));
-        Ok(Identity { hash, domain, marker_path })
+        let status = match (is_established, hash == first_identity) {
+            (true, _) => IdentityStatus::Established,
+            (false, true) => IdentityStatus::Initial,
+            (false, false) => IdentityStatus::Replacement,
+        };
+        let progress_key = if is_legacy { hash } else { hash_parts(&[&hash.0, b"progress"]) };
+        Ok(Identity { hash, domain, status, progress_key })
     }
 
     /// Looks for the `identity` of each store that may be another prefix of the bucket of `store`.
@@ -144,10 +144,14 @@ impl StoredLog {
 }
 
 impl Store {
-    /// Fails unless the store still has the identity under which the preceding requests count.
+    /// Fails unless the store still has the identity under which the preceding requests count, and is
+    /// no old copy.
     pub(super) fn check_identity(&self, expected_hash: Hash) -> Result<()> {
         let cause = match self.bucket.read_identity() {
-            Ok(hash) if hash == expected_hash => return Ok(()),
+            Ok(hash) if hash == expected_hash => {
+                let counter = self.state.lock().counter.filter(|counter| counter.identity == hash);
+                return counter.map_or(Ok(()), |counter| counter.check_store(&self.bucket));
+            }
             Err(error) if !error.is_damage() => return Err(error),
             _ => "its `identity` has changed or is missing".into(),
         };

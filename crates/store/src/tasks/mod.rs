@@ -1,5 +1,6 @@
 //! The background tasks. Each has a thread of low priority, and no failure of theirs is fatal.
 
+mod counter;
 mod cursor;
 mod identity;
 mod merger;
@@ -15,6 +16,7 @@ use std::io;
 use std::thread::Scope;
 use std::time::Duration;
 
+pub(crate) use counter::Counter;
 pub use state::{EpochRecord, StateSource};
 
 use handoff_types::Backoff;

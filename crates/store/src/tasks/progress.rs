@@ -15,7 +15,7 @@ pub struct Progress {
     /// Maximal ranges, in order.
     pub subtrees: Vec<Range<u64>>,
     /// The root of the last subtree, which a recovery changes if it changes any.
-    last_root: Hash,
+    pub last_root: Hash,
     /// The generation of the log. `last_root` shows a recovery only once the log has that subtree again.
     generation: u64,
 }

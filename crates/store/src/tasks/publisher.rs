@@ -16,7 +16,7 @@ use super::progress::Progress;
 use crate::catalog::{IndexBuilder, NodeId, find_covering_subtrees, get_subtree_positions};
 use crate::error::Result;
 use crate::ranges::{join_ranges, subtract_ranges};
-use crate::stores::Store;
+use crate::stores::{Identity, Store};
 use crate::threads::map_concurrently;
 use crate::{StoreError, StoredLog, names};
 
@@ -45,6 +45,7 @@ pub struct Publisher<'a> {
     store: &'a Store,
     /// The identity to which the records belong. An emptied store has another, and so starts again.
     identity: Option<Hash>,
+    progress_key: Hash,
     /// The subtrees that this node has indexed, and has written unless the store is read-only.
     progress: Progress,
     /// The subtrees that this node has found in the store, or has read back after writing them.
@@ -54,14 +55,15 @@ pub struct Publisher<'a> {
 
 impl<'a> Publisher<'a> {
     pub fn new(log: &'a StoredLog, store: &'a Store) -> Self {
-        let (progress, confirmed) = Default::default();
-        Self { log, store, identity: None, progress, confirmed, randomness: Randomness::from_os() }
+        let ((progress_key, progress, confirmed), randomness) =
+            (Default::default(), Randomness::from_os());
+        Self { log, store, identity: None, progress_key, progress, confirmed, randomness }
     }
 
     /// Returns the keys of the files of `progress` and `confirmed`.
-    fn compute_keys(&self, identity: Hash) -> [Hash; 2] {
+    fn compute_keys(&self) -> [Hash; 2] {
         let suffixes: [&[u8]; 2] = [&[self.store.bucket.config.read_only.into()], b"confirmed"];
-        suffixes.map(|suffix| hash_parts(&[&identity.0, suffix]))
+        suffixes.map(|suffix| hash_parts(&[&self.progress_key.0, suffix]))
     }
 
     /// Returns the subtree's root. A read-only store receives nothing, and the catalog still does.
@@ -191,11 +193,15 @@ impl<'a> Publisher<'a> {
         }
         self.store.check_identity(identity)?;
         found.into_iter().for_each(|(index, root)| self.confirmed.insert_subtree(index, root));
-        self.log.catalog.write_progress(self.compute_keys(identity)[1], &self.confirmed)?;
+        self.log.catalog.write_progress(self.compute_keys()[1], &self.confirmed)?;
         Ok(true)
     }
 
     fn publish_subtrees(&mut self, identity: Hash, indices: Vec<u64>) -> Result<()> {
+        if !self.store.bucket.config.read_only {
+            // A node with `read_only` has no counter, and would take a subtree in an old copy as stored.
+            self.store.check_identity(identity)?;
+        }
         let results =
             map_concurrently(&indices, indices.len(), |index| self.publish_subtree(*index));
         if results.iter().any(Result::is_ok) && !self.store.bucket.config.read_only {
@@ -219,22 +225,23 @@ impl<'a> Publisher<'a> {
         }
         // Pruning may delete these entries next, and only a download could then replace their records.
         self.log.catalog.sync_slots(0)?;
-        self.log.catalog.write_progress(self.compute_keys(identity)[0], &self.progress)?;
+        self.log.catalog.write_progress(self.compute_keys()[0], &self.progress)?;
         if is_verified {
-            self.log.catalog.write_progress(self.compute_keys(identity)[1], &self.confirmed)?;
+            self.log.catalog.write_progress(self.compute_keys()[1], &self.confirmed)?;
         }
         outcome
     }
 
     pub fn run_step(&mut self) -> Result<Duration> {
-        let Some(identity) =
-            self.store.state.lock().identity.as_ref().map(|identity| identity.hash)
+        let Some(Identity { hash: identity, progress_key, .. }) =
+            self.store.state.lock().identity.clone()
         else {
             return Ok(IDLE_INTERVAL);
         };
         if self.identity != Some(identity) {
+            self.progress_key = progress_key;
             let [progress, confirmed] =
-                self.compute_keys(identity).map(|key| Progress::load(self.log, key));
+                self.compute_keys().map(|key| Progress::load(self.log, key));
             (self.progress, self.confirmed, self.identity) =
                 (progress?, confirmed?, Some(identity));
         }

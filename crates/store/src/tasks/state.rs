@@ -121,7 +121,7 @@ impl<'a> StatePublisher<'a> {
         let Some(identity) = self.store.state.lock().identity.clone() else {
             return Ok(IDLE_INTERVAL);
         };
-        let store_key = hash_parts(&[&identity.hash.0, b"epochs"]);
+        let store_key = hash_parts(&[&identity.progress_key.0, b"epochs"]);
         if self.store_key != Some(store_key) {
             self.last_epoch = self.log.catalog.read_progress(store_key)?.flatten();
             self.store_key = Some(store_key);

@@ -1,5 +1,6 @@
 //! Reading back the subtrees that pruning is about to delete, and watching the store's identity.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use handoff_types::{Hash, LogEntry};
@@ -15,6 +16,8 @@ use crate::{StoredLog, names};
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// After this time, unchanged metadata no longer replaces a download.
 const MAX_VERIFICATION_AGE: Duration = Duration::from_secs(3600);
+/// A copy of a store that is older than this, or than this node's last publication, is recognized.
+const COUNTER_INTERVAL: Duration = Duration::from_secs(60);
 const CONCURRENT_SUBTREE_COUNT: usize = 2;
 
 /// A subtree that a store has just served whole and intact.
@@ -67,17 +70,35 @@ pub struct Verifier<'a> {
     log: &'a StoredLog,
     store: &'a Store,
     next_refresh_at: Instant,
+    /// The time of the last increment of the counter, and the store's identity and subtrees at that time.
+    last_increment: Option<(Instant, Hash, Vec<Range<u64>>)>,
 }
 
 impl<'a> Verifier<'a> {
     pub fn new(log: &'a StoredLog, store: &'a Store) -> Self {
-        Self { log, store, next_refresh_at: Instant::now() }
+        Self { log, store, next_refresh_at: Instant::now(), last_increment: None }
+    }
+
+    fn update_counter(&mut self, identity: Hash) {
+        let subtrees = self.store.state.lock().present_subtrees.clone();
+        let is_current = self.last_increment.as_ref().is_some_and(|(time, hash, earlier)| {
+            time.elapsed() < COUNTER_INTERVAL && (*hash, earlier) == (identity, &subtrees)
+        });
+        if is_current || self.store.bucket.config.read_only {
+            return;
+        }
+        self.last_increment = Some((Instant::now(), identity, subtrees));
+        // A store that refuses writes still holds its objects, and the publishers report the failure.
+        if let Err(error) = self.log.increment_counter(self.store, identity) {
+            tracing::debug!(%error, "cannot increment the counter in a store");
+        }
     }
 
     /// Extends each verification whose object is unchanged.
-    fn refresh_verifications(&self) -> Result<()> {
+    fn refresh_verifications(&mut self) -> Result<()> {
         let Store { bucket, state } = self.store;
         let identity = self.log.identify_store(self.store)?;
+        self.update_counter(identity.hash);
         let verifications = {
             let mut state = state.lock();
             state.update_identity(identity);

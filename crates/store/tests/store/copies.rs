@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use handoff_storage::{Disk, SUBTREE_LENGTH, StoreCatalog};
+use handoff_storage::{Disk, MemoryDisk, SUBTREE_LENGTH};
 use handoff_store::StoreConfig;
 use handoff_sync::ObjectStores;
 
@@ -20,18 +20,18 @@ fn list_copies(configs: &[StoreConfig], data_directory: &Path) -> Vec<(Option<us
         .collect()
 }
 
-/// A container's file system is an overlay, on which no directory is a copy. The unit tests of `domain`
-/// cover disks on every host.
-fn is_on_overlay(directory: &Path) -> bool {
-    const OVERLAYFS_SUPER_MAGIC: u32 = 0x794c_7630;
-    rustix::fs::statfs(directory).unwrap().f_type as u32 == OVERLAYFS_SUPER_MAGIC
+/// No directory is a copy on a file system without a known disk, such as a container's. The unit tests of
+/// `domain` cover disks on every host.
+fn has_unknown_disk(directory: &Path) -> bool {
+    let store = tempfile::tempdir_in(directory).unwrap();
+    list_copies(&[build_config(&store)], Path::new("/dev"))[0].1.contains("its disk is unknown")
 }
 
 #[test]
 fn two_directories_on_one_file_system_are_one_copy() {
-    let stores = [create_directory(), create_directory()];
+    let stores = [create_store(), create_store()];
     let copies = list_copies(&stores.each_ref().map(build_config), Path::new("/dev"));
-    if is_on_overlay(stores[0].path()) {
+    if has_unknown_disk(stores[0].path()) {
         return assert_eq!([copies[0].0, copies[1].0], [None; 2]);
     }
     assert_eq!((&copies[0], copies[1].0), (&(Some(0), String::new()), Some(0)));
@@ -43,9 +43,10 @@ fn a_directory_beside_the_data_directory_is_no_copy() {
     let parent = create_directory();
     let store = parent.path().join("new/store");
     std::fs::create_dir_all(&store).unwrap();
+    confirm_store(&store);
     let copies = list_copies(&[build_config(store)], &parent.path().join("data"));
-    if is_on_overlay(parent.path()) {
-        return assert_eq!(copies, [(None, "it is on an overlay, whose disk is unknown".into())]);
+    if has_unknown_disk(parent.path()) {
+        return assert_eq!(copies[0].0, None);
     }
     assert_eq!(copies, [(None, "it is on the file system or the disk of data_directory".into())]);
 }
@@ -54,6 +55,7 @@ fn a_directory_beside_the_data_directory_is_no_copy() {
 #[cfg(target_os = "linux")]
 fn a_directory_in_memory_is_no_copy() {
     let (store, data_directory) = (tempfile::tempdir_in("/dev/shm").unwrap(), create_directory());
+    confirm_store(&store);
     assert_eq!(
         list_copies(&[build_config(&store)], data_directory.path()),
         [(None, "it is in memory".into())]
@@ -65,6 +67,7 @@ fn an_unmounted_directory_is_neither_created_again_nor_counted() {
     let (mount_point, (disk, _)) = (create_directory(), create_disk(SUBTREE_LENGTH, build_entry));
     let [store, unmounted] = ["store", "unmounted"].map(|name| mount_point.path().join(name));
     std::fs::create_dir(&store).unwrap();
+    confirm_store(&store);
     let node = Node::open(&disk, &[build_config(&store)]);
     node.run_tasks_during(|| node.wait_for_publication());
     std::fs::rename(&store, &unmounted).unwrap();
@@ -84,6 +87,7 @@ fn an_empty_mount_point_receives_nothing_until_the_operator_declares_it_new() {
     let (parent, below) = (create_directory(), tempfile::tempdir_in("/dev/shm").unwrap());
     let [store, mounted] = ["store", "mounted"].map(|name| parent.path().join(name));
     std::fs::create_dir(&mounted).unwrap();
+    confirm_store(&mounted);
     let set_target = |target: &Path| {
         std::os::unix::fs::symlink(target, parent.path().join("link")).unwrap();
         std::fs::rename(parent.path().join("link"), &store).unwrap();
@@ -113,78 +117,185 @@ fn an_empty_mount_point_receives_nothing_until_the_operator_declares_it_new() {
     });
 }
 
-/// Waits until the store at index 0 has verified the demanded subtrees or has a provisional identity,
-/// and returns the path of its marker.
-fn find_marker_path(node: &Node) -> Option<String> {
-    let mut marker_path = None;
-    wait_until(|| {
-        let report = node.get_report(0);
-        let reason = report.status.uncounted_reason.unwrap_or_default();
-        marker_path = reason.split(' ').find(|word| word.starts_with("history/")).map(String::from);
-        marker_path.is_some() || !report.verified_ranges.is_empty()
-    });
-    marker_path
+/// Returns a node that demands the verification of the first subtree.
+fn open_pruning_node(disk: &MemoryDisk, configs: &[StoreConfig], data_directory: &Path) -> Node {
+    let node = Node::open_at(disk, configs, data_directory);
+    node.stores.set_verification_demand([0..SUBTREE_LENGTH, 0..0, 0..0]);
+    node
 }
 
-/// The mount of a file server's client is unchanged, and release 0.6.0 kept no record of a mount.
-#[test]
-fn a_directory_with_a_new_identity_confirms_nothing_alone() {
-    for has_directory_record in [true, false] {
-        let (parent, (disk, _)) = (create_directory(), create_disk(SUBTREE_LENGTH, build_entry));
-        let [store, original, bare] =
-            ["store", "original", "bare"].map(|name| parent.path().join(name));
-        let run_node = |check: &dyn Fn(&Node)| {
-            let node = Node::open(&disk, &[build_config(&store)]);
-            node.stores.set_verification_demand([0..SUBTREE_LENGTH, 0..0, 0..0]);
-            node.run_tasks_during(|| {
-                node.wait_for_publication();
-                check(&node);
-            });
-        };
-        std::fs::create_dir(&store).unwrap();
-        run_node(&|node| assert_eq!(find_marker_path(node), None));
-        if !has_directory_record {
-            let key =
-                handoff_crypto::hash_parts(&[b"directory", store.as_os_str().as_encoded_bytes()]);
-            Disk::remove_file(&disk, &StoreCatalog::get_progress_path(key)).unwrap();
-        }
-        std::fs::rename(&store, &original).unwrap();
-        std::fs::create_dir(&store).unwrap();
-        // The marker survives a restart.
-        for _ in 0..2 {
-            run_node(&|node| {
-                assert!(find_marker_path(node).is_some());
-                wait_until(|| {
-                    node.count_read_bytes() > SUBTREE_LENGTH && !node.get_report(0).is_verifying
-                });
-                assert_eq!(node.get_report(0).verified_ranges, []);
-            });
-        }
-        std::fs::rename(&store, &bare).unwrap();
-        std::fs::rename(&original, &store).unwrap();
-        run_node(&|node| assert_eq!(find_marker_path(node), None));
+/// Waits until the store at `index` counts for the first subtree, or is reported as provisional after
+/// the node has downloaded that subtree from every store.
+fn is_counted(node: &Node, index: usize) -> bool {
+    let mut is_counted = false;
+    wait_until(|| {
+        let is_read = node.stores.iter_traffic().all(|traffic| traffic.read_bytes > SUBTREE_LENGTH);
+        let reports = node.stores.list_reports();
+        is_counted = !reports[index].verified_ranges.is_empty();
+        let reason = reports[index].status.uncounted_reason.as_ref();
+        is_counted
+            || (is_read
+                && reports.iter().all(|report| !report.is_verifying)
+                && reason.is_some_and(|reason| reason.contains("`confirmed`")))
+    });
+    is_counted
+}
 
-        std::fs::rename(&store, &original).unwrap();
-        std::fs::rename(&bare, &store).unwrap();
-        run_node(&|node| {
-            Disk::remove_file(&disk, &find_marker_path(node).unwrap()).unwrap();
-            wait_until(|| !node.get_report(0).verified_ranges.is_empty());
-        });
+/// Starts a node, and returns whether each store counts.
+fn list_counted(disk: &MemoryDisk, configs: &[StoreConfig]) -> Vec<bool> {
+    let node = open_pruning_node(disk, configs, Path::new("/dev"));
+    node.run_tasks_during(|| {
+        node.wait_for_publication();
+        (0..configs.len()).map(|index| is_counted(&node, index)).collect()
+    })
+}
+
+fn confirm_bucket(server: &Server) {
+    server.0.lock().objects.insert("/bucket/confirmed".into(), Vec::new());
+}
+
+/// An unmounted mount point is an empty directory, in which another node may have created an identity.
+#[test]
+fn a_single_store_counts_only_after_its_confirmation() {
+    let (store, (disk, _)) = (create_directory(), create_disk(SUBTREE_LENGTH, build_entry));
+    let (configs, other_disk) = ([build_config(&store)], disk.deep_copy());
+    for disk in [&disk, &disk, &other_disk] {
+        assert_eq!(list_counted(disk, &configs), [false]);
+    }
+    let node = open_pruning_node(&disk, &configs, Path::new("/dev"));
+    node.run_tasks_during(|| {
+        assert!(!is_counted(&node, 0));
+        confirm_store(&store);
+        wait_until(|| is_counted(&node, 0));
+    });
+    assert_eq!(list_counted(&other_disk, &configs), [true]);
+}
+
+#[test]
+fn a_bucket_that_is_created_again_does_not_count_alone() {
+    let (server, (disk, _)) = (Server::default(), create_disk(SUBTREE_LENGTH, build_entry));
+    let configs = [server.add_endpoint("s3://bucket")];
+    confirm_bucket(&server);
+    assert_eq!(list_counted(&disk, &configs), [true]);
+    let objects = std::mem::take(&mut server.0.lock().objects);
+    for _ in 0..2 {
+        assert_eq!(list_counted(&disk, &configs), [false]);
+    }
+    server.0.lock().objects = objects;
+    assert_eq!(list_counted(&disk, &configs), [true]);
+}
+
+#[test]
+fn two_new_stores_count_together_if_they_are_independent_and_neither_is_replaced() {
+    let (servers, (disk, _)) =
+        ([Server::default(), Server::default()], create_disk(SUBTREE_LENGTH, build_entry));
+    let configs = servers.each_ref().map(|server| server.add_endpoint("s3://bucket"));
+    let dependent = ["s3://first", "s3://second"]
+        .map(|url| StoreConfig { url: url.into(), ..configs[0].clone() });
+    assert_eq!(list_counted(&disk, &dependent), [false; 2]);
+    assert_eq!(list_counted(&disk, &configs), [true; 2]);
+    let original_objects = servers.each_ref().map(|server| {
+        let objects = std::mem::take(&mut server.0.lock().objects);
+        assert_eq!(list_counted(&disk, &configs), [false; 2]);
+        objects
+    });
+    for (server, objects) in servers.iter().zip(original_objects) {
+        server.0.lock().objects = objects;
+    }
+    assert_eq!(list_counted(&disk, &configs), [true; 2]);
+}
+
+#[test]
+fn a_store_that_release_0_6_has_used_needs_no_confirmation_until_it_is_emptied() {
+    let (store, (disk, _)) = (create_directory(), create_disk(SUBTREE_LENGTH, build_entry));
+    std::fs::write(store.path().join("identity"), "text").unwrap();
+    let configs = [build_config(&store)];
+    record_legacy_progress(&Node::open(&disk, &configs), "text");
+    let earlier_disk = disk.deep_copy();
+    assert_eq!(list_counted(&disk, &configs), [true]);
+    std::fs::remove_dir_all(&store).unwrap();
+    std::fs::create_dir(&store).unwrap();
+    for disk in [&disk, &earlier_disk] {
+        assert_eq!(list_counted(disk, &configs), [false]);
     }
 }
 
 #[test]
-fn an_emptied_directory_counts_beside_an_unchanged_store() {
-    let (store, (disk, _)) = (create_directory(), create_disk(SUBTREE_LENGTH, build_entry));
-    let configs = [build_config(&store), Server::default().add_endpoint("s3://bucket")];
-    let node = Node::open(&disk, &configs);
-    node.run_tasks_during(|| node.wait_for_publication());
-    drop(node);
+fn an_emptied_directory_counts_beside_a_confirmed_store() {
+    let (store, (disk, _)) = (create_store(), create_disk(SUBTREE_LENGTH, build_entry));
+    let server = Server::default();
+    confirm_bucket(&server);
+    let configs = [build_config(&store), server.add_endpoint("s3://bucket")];
+    assert_eq!(list_counted(&disk, &configs), [true; 2]);
     std::fs::remove_dir_all(&store).unwrap();
     std::fs::create_dir(&store).unwrap();
-    let node = Node::open(&disk, &configs);
-    node.stores.set_verification_demand([0..SUBTREE_LENGTH, 0..0, 0..0]);
-    node.run_tasks_during(|| assert_eq!(find_marker_path(&node), None));
+    assert_eq!(list_counted(&disk, &configs), [true; 2]);
+}
+
+/// Otherwise the disk would count as removable, although a mount may hide the only other copy.
+#[test]
+fn a_store_on_the_data_disk_supports_no_provisional_store() {
+    let (store, (disk, _)) = (create_store(), create_disk(SUBTREE_LENGTH, build_entry));
+    let configs = [build_config(&store), Server::default().add_endpoint("s3://bucket")];
+    let node = open_pruning_node(&disk, &configs, store.path());
+    node.run_tasks_during(|| assert!(is_counted(&node, 0) && !is_counted(&node, 1)));
+}
+
+#[test]
+fn a_confirmed_replacement_counts_although_no_record_fits_on_the_disk() {
+    let (old_store, new_store) = (create_store(), create_directory());
+    let (disk, _) = create_disk(SUBTREE_LENGTH, build_entry);
+    assert_eq!(list_counted(&disk, &[build_config(&old_store)]), [true]);
+    let node = open_pruning_node(&disk, &[build_config(&new_store)], Path::new("/dev"));
+    disk.set_available_bytes(0);
+    disk.fail_after(0);
+    node.run_tasks_during(|| {
+        assert!(!is_counted(&node, 0));
+        confirm_store(&new_store);
+        wait_until(|| is_counted(&node, 0));
+    });
+}
+
+#[test]
+fn an_old_copy_of_a_store_receives_no_subtree_until_its_identity_is_deleted() {
+    let (server, (disk, _)) = (Server::default(), create_disk(SUBTREE_LENGTH, build_entry));
+    let configs = [server.add_endpoint("s3://bucket")];
+    confirm_bucket(&server);
+    assert_eq!(list_counted(&disk, &configs), [true]);
+    let (mut old_copy, disk_backup) = (server.0.lock().objects.clone(), disk.deep_copy());
+    old_copy.retain(|name, _| !name.contains("/log/"));
+    for disk in [&disk, &disk, &disk_backup, &disk] {
+        assert_eq!(list_counted(disk, &configs), [true]);
+    }
+    let objects = std::mem::replace(&mut server.0.lock().objects, old_copy.clone());
+    let node = open_pruning_node(&disk, &configs, Path::new("/dev"));
+    let is_refused =
+        || node.get_report(0).status.error.is_some_and(|error| error.contains("an old copy"));
+    node.run_tasks_during(|| {
+        wait_until(|| is_refused() || !node.get_report(0).verified_ranges.is_empty());
+        assert!(is_refused() && server.0.lock().objects == old_copy);
+        server.0.lock().objects = objects;
+        wait_until(|| !node.get_report(0).verified_ranges.is_empty());
+        server.0.lock().objects = old_copy;
+        wait_until(|| is_refused() && node.get_report(0).verified_ranges.is_empty());
+        server.0.lock().objects.remove("/bucket/identity");
+        wait_until(|| !node.get_report(0).verified_ranges.is_empty());
+    });
+}
+
+#[test]
+fn an_old_copy_is_recognized_at_the_first_start_after_release_0_6() {
+    let (server, (disk, frontier)) = (Server::default(), create_disk(SUBTREE_LENGTH, build_entry));
+    let configs = [server.add_endpoint("s3://bucket")];
+    server.0.lock().objects.insert("/bucket/identity".into(), "text".into());
+    let node = open_pruning_node(&disk, &configs, Path::new("/dev"));
+    let key = handoff_crypto::hash_parts(&[&record_legacy_progress(&node, "text").0, &[0]]);
+    let progress = (vec![0..1u64; 1], frontier.compute_root(), 0u64);
+    handoff_storage::StoreCatalog::new(&node.storage).write_progress(key, &progress).unwrap();
+    node.run_tasks_during(|| {
+        wait_until(|| node.get_report(0).is_reachable || node.get_report(0).status.error.is_some());
+        assert!(node.get_report(0).status.error.is_some_and(|error| error.contains("an old copy")));
+    });
 }
 
 /// An archive reports these identities, so that its peers do not count its disk twice.
@@ -242,7 +353,7 @@ fn buckets_of_one_name_are_two_copies_only_once_one_lacks_the_identity_of_the_ot
 fn a_directory_is_verified_only_after_a_sync_and_from_its_disk() {
     use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 
-    let (store, (disk, _)) = (create_directory(), create_disk(SUBTREE_LENGTH, build_entry));
+    let (store, (disk, _)) = (create_store(), create_disk(SUBTREE_LENGTH, build_entry));
     let archive = Node::open(&disk, &[build_config(&store)]);
     archive.run_tasks_during(|| archive.wait_for_publication());
     let [fsync, fadvise] = if cfg!(target_arch = "x86_64") { [74, 221] } else { [82, 223] };

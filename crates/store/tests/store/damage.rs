@@ -130,7 +130,7 @@ fn an_emptied_store_is_read_around_and_filled_from_the_other_one() {
 
 #[test]
 fn a_read_only_store_is_confirmed_only_while_it_is_intact() {
-    let (store, (disk, _)) = (create_directory(), create_disk(SIZE, build_entry));
+    let (store, (disk, _)) = (create_store(), create_disk(SIZE, build_entry));
     let archive = Node::open(&disk.deep_copy(), &[build_config(&store)]);
     archive.run_tasks_during(|| archive.wait_for_publication());
     let node = Node::open(&disk, &[StoreConfig { read_only: true, ..build_config(&store) }]);

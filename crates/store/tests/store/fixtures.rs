@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use handoff_crypto::hash_parts;
 use handoff_storage::{AccountIndex, DEFAULT_RUN_LENGTH, MemoryDisk, SUBTREE_LENGTH, Storage};
 use handoff_store::{
     EpochRecord, LogSettings, StateSource, StopSignal, StoreConfig, StoreError, StoredLog, Stores,
@@ -61,6 +62,17 @@ pub fn create_directory() -> TempDir {
     let target_directory = env!("CARGO_TARGET_TMPDIR");
     let is_in_memory = rustix::fs::statfs(target_directory).unwrap().f_type as u32 == TMPFS_MAGIC;
     tempfile::tempdir_in(if is_in_memory { "/var/tmp" } else { target_directory }).unwrap()
+}
+
+/// Returns a directory whose disk the operator has confirmed.
+pub fn create_store() -> TempDir {
+    let directory = create_directory();
+    confirm_store(&directory);
+    directory
+}
+
+pub fn confirm_store(directory: impl AsRef<Path>) {
+    std::fs::write(directory.as_ref().join("confirmed"), "").unwrap();
 }
 
 pub fn build_config(directory: impl AsRef<Path>) -> StoreConfig {
@@ -125,6 +137,14 @@ pub fn create_disk(size: u64, build_entry: impl Fn(u64) -> LogEntry) -> (MemoryD
     }
     history.sync().unwrap();
     (disk, frontier)
+}
+
+/// Writes a record of release 0.6.0 for the store whose `identity` has `text`, and returns its hash.
+pub fn record_legacy_progress(node: &Node, text: &str) -> Hash {
+    let identity = hash_parts(&[text.as_bytes()]);
+    let key = hash_parts(&[&identity.0, b"epochs"]);
+    handoff_storage::StoreCatalog::new(&node.storage).write_progress(key, &None::<()>).unwrap();
+    identity
 }
 
 pub struct Node {

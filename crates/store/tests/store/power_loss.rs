@@ -75,7 +75,7 @@ fn damaged_files_and_those_of_another_history_are_ignored() {
     let paths =
         other_disk.list_paths().into_iter().filter(|path| path.starts_with("history/store-"));
     let paths: Vec<_> = paths.collect();
-    assert_eq!(paths.len(), 4, "{paths:?}");
+    assert_eq!(paths.len(), 5, "{paths:?}");
     for is_damaged in [false, true] {
         let disk = original.deep_copy();
         for path in &paths {

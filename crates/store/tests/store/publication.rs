@@ -155,9 +155,11 @@ fn the_count_of_a_replaced_bucket_covers_a_store_that_fails_since_the_start() {
 fn a_publication_that_was_never_read_back_is_verified_before_it_counts() {
     let (server, (disk, _)) = (Server::default(), create_disk(SUBTREE_LENGTH, build_entry));
     let configs = [server.add_endpoint("s3://bucket")];
+    server.0.lock().objects.insert("/bucket/identity".into(), "text".into());
     let node = Node::open(&disk, &configs);
+    let identity = record_legacy_progress(&node, "text");
     node.run_tasks_during(|| node.wait_for_publication());
-    let key = handoff_crypto::hash_parts(&[&node.get_report(0).identity.unwrap().0, b"confirmed"]);
+    let key = handoff_crypto::hash_parts(&[&identity.0, b"confirmed"]);
     drop(node);
     let path = handoff_storage::StoreCatalog::get_progress_path(key);
     handoff_storage::Disk::remove_file(&disk, &path).unwrap();

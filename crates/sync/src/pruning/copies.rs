@@ -99,7 +99,12 @@ impl Pruner {
                         .is_none_or(|holder| holder.prunable_end <= position)
                 });
                 let stores = self.store_reports.iter().filter(|store| !has_confirmed(store));
-                names.extend(stores.map(|store| store.status.name.clone()));
+                names.extend(stores.map(
+                    |StoreReport { status, .. }| match &status.uncounted_reason {
+                        Some(reason) => format!("{} ({reason})", status.name),
+                        None => status.name.clone(),
+                    },
+                ));
                 format!("these archives have not confirmed them: {}", names.join(", "))
             }
             Archives::SeedsOrValidators(_) if self.store_reports.is_empty() => {

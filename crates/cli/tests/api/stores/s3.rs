@@ -215,6 +215,7 @@ async fn two_buckets_replace_the_archives_through_outages_partial_uploads_and_al
         enable_pruning(local, None)?;
         edit_config(local, |config| config.stores = stores.to_vec())?;
     }
+    first.send_request("PUT", "/chain/confirmed", Some(&[])).await?;
     // The nodes start and commit during an outage, and one bucket is too few.
     second.kill_process().await?;
     cluster.local.start_nodes(TIMEOUT).await?;
@@ -290,6 +291,7 @@ async fn one_bucket_is_one_copy_and_a_leavers_disk_is_removable_only_with_two() 
     let (cluster, mut ports) = (Cluster::create(SHORT_EPOCH_MS, |_| {})?, PortAllocator::default());
     let [first, mut second] = create_servers(&cluster, &mut ports).await?;
     let store = first.build_config("s3://bucket/chain");
+    first.send_request("PUT", "/chain/confirmed", Some(&[])).await?;
     let alias = StoreConfig {
         endpoint: Some(format!("http://{}", first.address.replace("127.0.0.1", "localhost"))),
         ..store.clone()
