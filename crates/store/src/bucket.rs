@@ -4,6 +4,7 @@ mod copy_checks;
 mod response_limits;
 mod s3;
 
+use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -15,7 +16,9 @@ use handoff_types::Hash;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
 
 use crate::error::Result;
 use crate::{StoreConfig, StoreError, StoreLocation, names};
@@ -50,8 +53,33 @@ pub struct Bucket {
     prefix: Path,
     genesis_hash: Hash,
     runtime: Handle,
+    /// An empty task that was queued for the threads of a directory after a timeout. While it waits,
+    /// the file system blocks all of them.
+    thread_probe: Mutex<Option<JoinHandle<()>>>,
+    /// The duration of the last read of the identity.
+    pub latency: Mutex<Duration>,
     pub read_bytes: AtomicU64,
     pub written_bytes: AtomicU64,
+}
+
+/// The library creates a file with a hard link, which SMB shares and FAT refuse.
+fn lacks_hard_links(error: &(dyn std::error::Error + 'static)) -> bool {
+    let causes = std::iter::successors(Some(error), |error| error.source());
+    (causes.filter_map(|cause| cause.downcast_ref::<io::Error>()))
+        .any(|cause| matches!(cause.kind(), ErrorKind::Unsupported | ErrorKind::PermissionDenied))
+}
+
+/// Creates `file` below `directory` unless it exists. A concurrent reader may find it empty.
+fn create_file(
+    directory: &std::path::Path,
+    file: &std::path::Path,
+    bytes: &[u8],
+) -> io::Result<bool> {
+    match std::fs::File::create_new(file) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(false),
+        result => result?.write_all(bytes)?,
+    }
+    copy_checks::sync_file(directory, file).map(|()| true)
 }
 
 impl Bucket {
@@ -91,6 +119,8 @@ impl Bucket {
             prefix,
             genesis_hash,
             runtime,
+            thread_probe: Mutex::default(),
+            latency: Mutex::default(),
             read_bytes,
             written_bytes,
         })
@@ -136,6 +166,10 @@ impl Bucket {
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T> {
         let store = self.name.clone();
+        // A timeout ends no system call, so further requests would only fill the threads' queue.
+        if self.thread_probe.lock().as_ref().is_some_and(|probe| !probe.is_finished()) {
+            return Err(StoreError::Unavailable { store, cause: "its file system hangs".into() });
+        }
         match self.runtime.block_on(async { tokio::time::timeout(timeout, request).await }) {
             Ok(Ok(output)) => Ok(output),
             Ok(Err(error @ object_store::Error::NotFound { .. }))
@@ -144,10 +178,15 @@ impl Bucket {
                 Err(StoreError::Missing { store, name: name.into() })
             }
             Ok(Err(error)) => Err(self.report_failure(&error)),
-            Err(_) => Err(StoreError::Unavailable {
-                store,
-                cause: format!("no response within {timeout:?}"),
-            }),
+            Err(_) => {
+                if self.get_directory().is_some() {
+                    *self.thread_probe.lock() = Some(self.runtime.spawn_blocking(|| {}));
+                }
+                Err(StoreError::Unavailable {
+                    store,
+                    cause: format!("no response within {timeout:?}"),
+                })
+            }
         }
     }
 
@@ -298,10 +337,20 @@ impl Bucket {
         self.run_request(name, REQUEST_TIMEOUT, async {
             match self
                 .store
-                .put_opts(&self.get_path(name), bytes.into(), PutMode::Create.into())
+                .put_opts(&self.get_path(name), bytes.clone().into(), PutMode::Create.into())
                 .await
             {
                 Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+                Err(error) if lacks_hard_links(&error) => {
+                    let directory = self.get_directory().ok_or(error)?.to_owned();
+                    let name = self.get_relative_path(name);
+                    let create = move || create_file(&directory, &directory.join(name), &bytes);
+                    let result = self.runtime.spawn_blocking(create).await?;
+                    result.map_err(|error| object_store::Error::Generic {
+                        store: "LocalFileSystem",
+                        source: error.into(),
+                    })
+                }
                 result => result.map(|_| true),
             }
         })

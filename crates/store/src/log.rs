@@ -15,7 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::bucket::Bucket;
 use crate::catalog::NodeId;
 use crate::error::Result;
-use crate::stores::Task;
+use crate::stores::{Store, Task};
 use crate::{StoreError, Stores};
 
 const MAX_QUERIES: usize = 32;
@@ -25,6 +25,8 @@ const MAX_ID_QUERIES: usize = MAX_QUERIES / 2;
 const MAX_DOWNLOADS: usize = 2;
 /// A query that exceeds it continues, so that its repetition finds the cache filled.
 pub(crate) const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A query makes several requests in sequence, so a slower store may exceed [`QUERY_TIMEOUT`].
+const MAX_NORMAL_LATENCY: Duration = Duration::from_millis(300);
 const CACHE_BYTES: u64 = 64 << 20;
 const MAX_PENDING_MERGES: usize = 1 << 18;
 
@@ -130,14 +132,17 @@ impl StoredLog {
     }
 
     /// Returns the first success of `read` on a store, and schedules the repair of `node` in each
-    /// store that has damage. The stores that respond come first.
+    /// store that has damage. The stores that respond come first, and the slow ones last among those.
     pub(crate) fn read_any_store<T>(
         &self,
         node: NodeId,
         read: impl Fn(&Bucket) -> Result<T>,
     ) -> Result<T> {
         let mut stores: Vec<_> = self.stores.stores.iter().collect();
-        stores.sort_by_cached_key(|store| store.state.lock().errors.contains_key(&Task::Verifier));
+        stores.sort_by_cached_key(|Store { bucket, state }| {
+            let latency = bucket.latency.lock().max(MAX_NORMAL_LATENCY);
+            (state.lock().errors.contains_key(&Task::Verifier), latency)
+        });
         let mut first_error = None;
         for store in stores {
             let error = match read(&store.bucket) {

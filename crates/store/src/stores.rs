@@ -22,13 +22,14 @@ use crate::catalog::{find_covering_subtrees, get_subtree_positions};
 use crate::domain::{FailureDomain, Mount};
 use crate::error::Result;
 use crate::tasks::Counter;
-use crate::{StoreConfig, StoreError, names};
+use crate::{StoreConfig, StoreError, StoreLocation, names};
 
 /// A verification counts for this long after the store last showed the same object.
 const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(5);
 /// At most this many subtrees of each demanded range are verified ahead.
 const VERIFICATION_WINDOW: usize = 16;
 const MAX_DAMAGE_COUNT: usize = 64;
+const MAX_DIRECTORY_THREAD_COUNT: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Task {
@@ -217,8 +218,9 @@ pub struct Stores {
     pub(crate) retained_start: AtomicU64,
     pub(crate) is_restoring: AtomicBool,
     pub(crate) lower_thread_priority: fn(),
-    /// `runtime` is `None` only while this value is dropped.
-    runtime: Option<Runtime>,
+    /// The first one runs the queries and the buckets' requests. Each directory has another, so that a
+    /// hung file system blocks only its own threads.
+    runtimes: Vec<Runtime>,
 }
 
 impl std::fmt::Debug for Stores {
@@ -230,7 +232,7 @@ impl std::fmt::Debug for Stores {
 /// A runtime that is dropped waits for its threads, which a hung file system may block.
 impl Drop for Stores {
     fn drop(&mut self) {
-        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+        self.runtimes.drain(..).for_each(Runtime::shutdown_background);
     }
 }
 
@@ -283,18 +285,24 @@ impl Stores {
             retained_start: u64::MAX.into(),
             is_restoring: false.into(),
             lower_thread_priority,
-            runtime: Some(builder.enable_all().build().map_err(describe)?),
+            runtimes: vec![builder.enable_all().build().map_err(describe)?],
         };
+        builder.worker_threads(1).max_blocking_threads(MAX_DIRECTORY_THREAD_COUNT);
         for config in configs {
-            let bucket =
-                Bucket::open(config, genesis_hash, stores.get_runtime().clone(), read_variable)?;
+            let mut runtime = stores.get_runtime().clone();
+            if matches!(config.parse_location(), Ok(StoreLocation::Directory(_))) {
+                let own_runtime = builder.build().map_err(describe)?;
+                runtime = own_runtime.handle().clone();
+                stores.runtimes.push(own_runtime);
+            }
+            let bucket = Bucket::open(config, genesis_hash, runtime, read_variable)?;
             stores.stores.push(Store { bucket, state: Mutex::default() });
         }
         Ok(stores)
     }
 
     pub(crate) fn get_runtime(&self) -> &Handle {
-        self.runtime.as_ref().expect("only a drop takes the runtime").handle()
+        self.runtimes[0].handle()
     }
 
     pub fn iter_traffic(&self) -> impl Iterator<Item = StoreTraffic> {

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use handoff_crypto::hash_parts;
 use handoff_types::{Hash, Randomness};
@@ -21,7 +21,7 @@ const MAX_IDENTITY_BYTES: usize = 1024;
 /// Every error counts. `EROFS` means that the file system has aborted: on a read-only mount, `fsync`
 /// succeeds. A failed writeback is reported once and leaves its pages clean, so only a read from the
 /// disk shows it later.
-fn sync_file(directory: &Path, file: &Path) -> io::Result<()> {
+pub(super) fn sync_file(directory: &Path, file: &Path) -> io::Result<()> {
     let mut paths = file.ancestors().take_while(|path| path.starts_with(directory));
     paths.try_for_each(|path| File::open(path)?.sync_all())?;
     #[cfg(target_os = "linux")]
@@ -101,7 +101,10 @@ impl Bucket {
 
     /// Returns the hash of [`names::IDENTITY`].
     pub fn read_identity(&self) -> Result<Hash> {
-        Ok(hash_parts(&[&self.read_object(names::IDENTITY, MAX_IDENTITY_BYTES)?.0]))
+        let started_at = Instant::now();
+        let result = self.read_object(names::IDENTITY, MAX_IDENTITY_BYTES);
+        *self.latency.lock() = started_at.elapsed();
+        Ok(hash_parts(&[&result?.0]))
     }
 
     pub fn has_confirmation(&self) -> Result<bool> {

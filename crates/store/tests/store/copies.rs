@@ -351,21 +351,11 @@ fn buckets_of_one_name_are_two_copies_only_once_one_lacks_the_identity_of_the_ot
 #[test]
 #[cfg(all(target_os = "linux", any(target_arch = "x86_64", target_arch = "aarch64")))]
 fn a_directory_is_verified_only_after_a_sync_and_from_its_disk() {
-    use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
-
     let (store, (disk, _)) = (create_store(), create_disk(SUBTREE_LENGTH, build_entry));
     let archive = Node::open(&disk, &[build_config(&store)]);
     archive.run_tasks_during(|| archive.wait_for_publication());
     let [fsync, fadvise] = if cfg!(target_arch = "x86_64") { [74, 221] } else { [82, 223] };
     let verify_with_failure = |system_call| {
-        let filter = SeccompFilter::new(
-            [(system_call, Vec::new())].into(),
-            SeccompAction::Allow,
-            SeccompAction::Errno(rustix::io::Errno::ROFS.raw_os_error() as u32),
-            std::env::consts::ARCH.try_into().unwrap(),
-        );
-        // The filter applies to this thread, and to the threads of the stores that it starts.
-        seccompiler::apply_filter(&BpfProgram::try_from(filter.unwrap()).unwrap()).unwrap();
         let node = Node::open(&disk, &[StoreConfig { read_only: true, ..build_config(&store) }]);
         node.stores.set_verification_demand([0..SUBTREE_LENGTH, 0..0, 0..0]);
         node.run_tasks_during(|| {
@@ -379,6 +369,7 @@ fn a_directory_is_verified_only_after_a_sync_and_from_its_disk() {
         assert_eq!((inventory.verified_ranges, inventory.errors.len()), (Vec::new(), 1));
     };
     for system_call in [fsync, fadvise] {
-        std::thread::scope(|scope| _ = scope.spawn(|| verify_with_failure(system_call)));
+        let errno = rustix::io::Errno::ROFS;
+        run_with_failing_system_call(system_call, errno, || verify_with_failure(system_call));
     }
 }

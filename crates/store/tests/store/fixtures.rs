@@ -100,6 +100,30 @@ pub fn edit_file(path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
     std::fs::write(path, bytes).unwrap();
 }
 
+/// Runs `run` on a thread on which the system call `number` fails, as on the threads that it starts.
+#[cfg(all(target_os = "linux", any(target_arch = "x86_64", target_arch = "aarch64")))]
+pub fn run_with_failing_system_call(
+    number: i64,
+    errno: rustix::io::Errno,
+    run: impl FnOnce() + Send,
+) {
+    use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+
+    let filter = SeccompFilter::new(
+        [(number, Vec::new())].into(),
+        SeccompAction::Allow,
+        SeccompAction::Errno(errno.raw_os_error() as u32),
+        std::env::consts::ARCH.try_into().unwrap(),
+    );
+    let program = BpfProgram::try_from(filter.unwrap()).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            seccompiler::apply_filter(&program).unwrap();
+            run();
+        });
+    });
+}
+
 pub struct NoState;
 
 impl StateSource for NoState {

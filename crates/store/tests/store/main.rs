@@ -2,6 +2,7 @@
 
 mod copies;
 mod damage;
+mod faults;
 mod fixtures;
 mod inventory;
 mod large_entries;

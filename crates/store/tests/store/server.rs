@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
+use std::time::Duration;
 
 use handoff_store::StoreConfig;
 use parking_lot::Mutex;
@@ -16,6 +17,8 @@ pub struct ServerState {
     pub read_failure: Option<(&'static str, u16)>,
     /// A `PUT` of a key that contains the text gets the status.
     pub write_failure: Option<(&'static str, u16)>,
+    /// Each request waits this long.
+    pub delay: Duration,
 }
 
 impl ServerState {
@@ -62,6 +65,8 @@ impl Server {
         let words = Vec::from_iter(lines.iter().take(1).flat_map(|line| line.split(' ')));
         let [method, key, _] = words[..] else { return Ok(()) };
 
+        let delay = self.0.lock().delay;
+        std::thread::sleep(delay);
         let (mut state, mut headers) = (self.0.lock(), String::new());
         let failure = if method == "PUT" { state.write_failure } else { state.read_failure };
         let failure = failure.filter(|(text, _)| key.contains(text) && method != "HEAD");
