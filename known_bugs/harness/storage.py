@@ -220,10 +220,6 @@ class Minio:
         finally:
             connection.close()
 
-    def find_subtree_key(self, index: int) -> str:
-        paths = list(self.directory.glob(f"bucket/*/log/*/{index:010}-*"))
-        return str(paths[0].relative_to(self.directory / "bucket"))
-
 
 class Node:
     process: Process
@@ -346,17 +342,6 @@ class Cluster:
         for server in servers:
             server.create_bucket()
         return servers
-
-    def mount_directory(self, source_directory: pathlib.Path, mount_point: pathlib.Path) -> Process:
-        """Mounts `source_directory` as a file system of its own, like a network file system.
-
-        Returns the bindfs process.
-        """
-        mount_point.mkdir(exist_ok=True)
-        process = self.spawn_process(["bindfs", "-f", source_directory, mount_point], self.directory / "bindfs.log")
-        self.mount_points.append(mount_point)
-        wait_until(lambda: mount_point.stat().st_dev != self.directory.stat().st_dev, 20, "bindfs does not mount")
-        return process
 
     def add_node(self, **settings: Any) -> Node:
         self.nodes.append(Node(self, settings))
