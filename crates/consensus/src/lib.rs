@@ -39,6 +39,6 @@ pub use message::{
     Certificates, Complaint, ComplaintCertificate, ConsensusMessage, Justification,
     PartialAggregate, PresenceProof, Proposal, Timeout, Vote,
 };
-pub use ordering::{MissingBlock, OrderingCore};
+pub use ordering::{MissingBlock, OrderingCore, PayloadCodec};
 pub use tuning::TuningProfile;
 pub use votes::{Fanout, Role, Routing, Shares, VoteGroup};

@@ -13,7 +13,7 @@ use handoff_storage::JournalRecord;
 use handoff_sync::ProgressEvidence;
 use handoff_types::{
     Block, ChainHead, Channel, Checkpoint, CommittedBlocks, EpochState, Hash, HashedTransaction,
-    Lineage, Peer, PublicKey, ReconfigurationCommand, SignedCheckpoint, VerifiedSignature,
+    Height, Lineage, Peer, PublicKey, ReconfigurationCommand, SignedCheckpoint, VerifiedSignature,
     VerifiedTransaction,
 };
 
@@ -169,6 +169,15 @@ pub enum SyncInput {
         epoch_state: Arc<EpochState>,
         head: ChainHead,
         peer_ahead: Option<PublicKey>,
+        /// The replica holds the committed blocks from this height on.
+        first_held_height: Option<Height>,
+    },
+    /// What the commit path needs of this node's capacity, whenever that changes.
+    Load {
+        /// The node is the leader or a standby of a chain with large blocks.
+        is_loaded_proposer: bool,
+        /// More than a voter's window of blocks waits for execution.
+        has_backlog: bool,
     },
     /// A validator reports an earlier epoch or a lower height, while the replica sees no commits.
     ValidatorBehind(PublicKey),

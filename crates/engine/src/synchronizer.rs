@@ -76,8 +76,12 @@ impl Actor for SyncActor {
             SyncInput::Message { peer, bytes } => {
                 synchronizer.handle_message(&peer, &bytes, host.get_time(), host)?;
             }
-            SyncInput::Progress { epoch_state, head, peer_ahead } => {
+            SyncInput::Progress { epoch_state, head, peer_ahead, first_held_height } => {
                 synchronizer.update_head(&epoch_state, head, peer_ahead);
+                synchronizer.set_first_held_height(first_held_height);
+            }
+            SyncInput::Load { is_loaded_proposer, has_backlog } => {
+                synchronizer.set_load(is_loaded_proposer, has_backlog)
             }
             SyncInput::ValidatorBehind(peer) => {
                 synchronizer.compare_handoffs(peer, host.get_time(), host);

@@ -330,6 +330,8 @@ impl Rewriter<'_> {
             (Response::Blocks(page), _) => {
                 page.blocks.iter_mut().for_each(|block| block.payload = SharedPayload::default());
             }
+            (Response::BlockRange(range), 1) => range.last_height.0 = u64::MAX,
+            (Response::BlockRange(range), _) => *range.blocks.last_mut()?.get_mut(9)? ^= 1,
             (Response::Offer(offer), 1) => offer.checkpoint.checkpoint.height.0 += 1,
             (Response::Offer(offer), _) => offer.handoffs.last_mut()?.statement.timestamp_ms += 1,
             (Response::LogPage(page), _) => page.entries.first_mut()?.timestamp_ms += 1,

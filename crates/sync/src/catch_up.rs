@@ -7,7 +7,8 @@
 //! A timeout may be due to this node's own link, which further copies of the page would saturate. So
 //! it reduces the page size, and no peer gets a request for a page while its last one may be in transit.
 //!
-//! The page after a long one is requested at once, so that its transfer overlaps the execution.
+//! After a long page or a snapshot, the [`BlockPipeline`] fetches the remaining blocks. Its requests get
+//! no offer, so a node that gains on the chain installs no further snapshot.
 
 use std::time::Duration;
 
@@ -15,7 +16,8 @@ use handoff_chain::{Manifest, SnapshotBuilder, SnapshotError};
 use handoff_storage::History;
 use handoff_types::*;
 
-use crate::download::{Download, DownloadResources};
+use crate::block_pipeline::{BlockPipeline, PipelineState};
+use crate::download::{Download, DownloadResources, LateChunks};
 use crate::fork_check::ForkCheck;
 use crate::log_check::LogCheck;
 use crate::requests::{Context, Requests, SentRequest};
@@ -31,23 +33,12 @@ use crate::{
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// How soon to look again for chunks that other threads have verified.
 const VERIFICATION_INTERVAL: Duration = Duration::from_millis(2);
-/// How long the replica may take for a page before its peer counts as failed.
-const APPLY_TIMEOUT: Duration = Duration::from_millis(250);
-const APPLY_TIMEOUT_PER_TRANSACTION: Duration = Duration::from_micros(20);
 /// An estimate of the time to verify one threshold signature.
 const TIME_PER_HANDOFF: Duration = Duration::from_micros(1200);
 /// A page with this many blocks or transactions suggests that its peer has more.
 const LARGE_PAGE_BLOCKS: usize = 8;
 const LARGE_PAGE_TRANSACTIONS: usize = 4000;
 const MIN_PAGE_BYTES: usize = 64 << 10;
-/// After a page of this size that has arrived in time, the next one is prefetched.
-const MIN_PREFETCHING_PAGE_BYTES: usize = BLOCK_PAGE_BYTES / 2;
-
-/// The request for the page after the one that the replica is applying.
-enum Prefetch {
-    Outstanding,
-    Received(Box<(SentRequest, Response)>),
-}
 
 enum State {
     Idle,
@@ -60,14 +51,10 @@ enum State {
         download: Box<Download>,
         trust: Box<TrustChain>,
     },
-    /// The replica has blocks from `peer`, or a ledger, that end at `height`.
+    /// The pipeline runs. It began with blocks or a ledger of `epoch`.
     Applying {
-        peer: Option<PublicKey>,
         epoch: Epoch,
-        height: Height,
-        deadline: Duration,
-        has_more: bool,
-        prefetch: Option<Prefetch>,
+        follows_snapshot: bool,
     },
 }
 
@@ -81,8 +68,9 @@ pub struct CatchUp {
     preferred_peer: Option<PublicKey>,
     /// A timeout sets it to [`MIN_PAGE_BYTES`], and a page that arrives in time doubles it.
     max_page_bytes: usize,
-    /// The chunks of a download that stalled.
-    spare_builder: Option<SnapshotBuilder>,
+    pub pipeline: BlockPipeline,
+    /// It takes the late chunks, until a newer offer continues it.
+    stalled_download: Option<Box<Download>>,
     /// The peer with which the last download began.
     offering_peer: Option<PublicKey>,
     /// Why this node needs the operator.
@@ -102,7 +90,8 @@ impl CatchUp {
             claimant: None,
             preferred_peer: None,
             max_page_bytes: BLOCK_PAGE_BYTES,
-            spare_builder: None,
+            pipeline: BlockPipeline::new(),
+            stalled_download: None,
             offering_peer: None,
             trust_error: None,
             outdated_generation: None,
@@ -113,13 +102,18 @@ impl CatchUp {
 
     pub fn record_claim(&mut self, claimant: Option<PublicKey>) {
         // The verified offer of a stalled download outlasts the claim that led to it.
-        let claimant = claimant.or(self.offering_peer.filter(|_| self.spare_builder.is_some()));
+        let claimant = claimant.or(self.offering_peer.filter(|_| self.stalled_download.is_some()));
         self.is_request_due |= claimant.is_some() && matches!(self.state, State::Idle);
         self.claimant = claimant;
     }
 
-    pub fn is_fetching_snapshot(&self) -> bool {
-        matches!(self.state, State::Downloading { .. })
+    /// Whether a verified snapshot or verified blocks are arriving. A mere claim does not count.
+    pub fn is_gaining(&self) -> bool {
+        match self.state {
+            State::Downloading { .. } | State::Applying { follows_snapshot: true, .. } => true,
+            State::Applying { .. } => self.pipeline.has_progressed,
+            State::Idle | State::Requesting { .. } => false,
+        }
     }
 
     /// Returns the check of the present download, if `request` is the one that it sends.
@@ -146,34 +140,32 @@ impl CatchUp {
             return None;
         }
         let now = context.now.monotonic;
+        self.pipeline.remove_passed_pages(local);
+        self.stalled_download
+            .iter_mut()
+            .for_each(|download| download.collect_chunks(requests, now));
         match std::mem::replace(&mut self.state, State::Idle) {
-            State::Applying { peer: Some(peer), height, prefetch: Some(prefetch), .. }
-                if local.head.height >= height =>
-            {
-                requests.record_success(&peer);
-                let trust = Box::new(local.build_trust_chain(context.now.wall_ms));
-                self.state = State::Requesting { peer, trust };
-                if let Prefetch::Received(received) = prefetch {
-                    let (sent, response) = *received;
-                    self.handle_response(&sent, response, local, requests, context);
-                }
-            }
-            State::Applying { peer, epoch, height, has_more, .. }
-                if local.head.height >= height =>
-            {
-                peer.iter().for_each(|peer| requests.record_success(peer));
-                // A page ends with its epoch, so the peer may have blocks of the next one.
-                let has_ended_epoch = local.view.get_epoch() > epoch;
-                self.is_request_due = has_more || has_ended_epoch || self.claimant.is_some();
-            }
-            State::Applying { peer, deadline, .. } if now >= deadline => {
-                peer.iter().for_each(|peer| requests.record_failure(*peer, now));
-                (self.is_request_due, self.preferred_peer) = (true, None);
-            }
             State::Downloading { download, trust } => {
                 self.continue_download(download, trust, local, requests, context);
             }
             state => self.state = state,
+        }
+        let mut pipeline_deadline = None;
+        if let State::Applying { epoch, .. } = self.state {
+            let progress = (local, self.claimant.is_some());
+            match self.pipeline.advance_state(progress, &mut self.events, requests, context) {
+                PipelineState::Running(deadline) => pipeline_deadline = deadline,
+                PipelineState::Finished { has_more } => {
+                    // A page ends with its epoch, so the peer may have blocks of the next one.
+                    let has_ended_epoch = local.view.get_epoch() > epoch;
+                    self.is_request_due = has_more || has_ended_epoch || self.claimant.is_some();
+                    self.state = State::Idle;
+                }
+                PipelineState::Failed => {
+                    self.preferred_peer = None;
+                    self.restart_attempt();
+                }
+            }
         }
         if matches!(self.state, State::Idle) {
             self.start_attempt(local, requests, context);
@@ -185,7 +177,7 @@ impl CatchUp {
                 Some(now + VERIFICATION_INTERVAL)
             }
             State::Downloading { .. } => Some(now + RETRY_INTERVAL),
-            State::Applying { deadline, .. } => Some(deadline),
+            State::Applying { .. } => pipeline_deadline,
         }
     }
 
@@ -240,6 +232,7 @@ impl CatchUp {
         if request.accepts_blocks && requests.has_pending_page(&peer) {
             request.max_page_bytes = 0;
         }
+        tracing::debug!(%peer, height = %request.height, request.max_page_bytes, "requesting what follows");
         requests.send_request(peer, Request::CatchUp(request), context);
         (self.state, self.is_request_due) = (State::Requesting { peer, trust }, false);
     }
@@ -248,13 +241,10 @@ impl CatchUp {
         match (&mut self.state, sent.request) {
             (State::Requesting { peer, .. }, Request::CatchUp(_)) if *peer == sent.peer => {
                 self.max_page_bytes = MIN_PAGE_BYTES;
+                self.pipeline.handle_timeout(sent);
                 self.restart_attempt();
             }
-            (State::Applying { height, prefetch, .. }, Request::CatchUp(request))
-                if request.height == *height =>
-            {
-                (*prefetch, self.max_page_bytes) = (None, MIN_PAGE_BYTES);
-            }
+            (_, Request::BlockRange { .. }) => self.pipeline.handle_timeout(sent),
             (State::Downloading { download, .. }, Request::Chunk { .. }) => {
                 download.shrink_window()
             }
@@ -271,23 +261,31 @@ impl CatchUp {
         context: &mut Context,
     ) {
         let (peer, Time { monotonic: now, wall_ms }) = (sent.peer, context.now);
-        if let (
-            State::Applying { peer: Some(asked), height, prefetch, .. },
-            Request::CatchUp(request),
-        ) = (&mut self.state, sent.request)
-            && (*asked, *height) == (peer, request.height)
-            && matches!(prefetch, Some(Prefetch::Outstanding))
-        {
-            *prefetch = Some(Prefetch::Received(Box::new((*sent, response))));
-            return;
+        match (&mut self.state, sent.request) {
+            (state, Request::BlockRange { .. }) => {
+                // A late page replaces the request that repeats it.
+                if self.pipeline.handle_response(sent, response, local, requests, now)
+                    && matches!(state, State::Idle | State::Requesting { .. })
+                {
+                    *state =
+                        State::Applying { epoch: local.view.get_epoch(), follows_snapshot: false };
+                }
+                return;
+            }
+            (state, Request::Chunk { height, id }) => {
+                let download = match state {
+                    State::Downloading { download, .. } => Some(download),
+                    _ => self.stalled_download.as_mut(),
+                };
+                if let Some(download) = download {
+                    download.handle_response(sent, (height, id), response, requests, now);
+                }
+                return;
+            }
+            _ => {}
         }
         let is_ahead = Self::is_ahead(&response, local);
         let mut trust = match (std::mem::replace(&mut self.state, State::Idle), sent.request) {
-            (State::Downloading { mut download, trust }, Request::Chunk { height, id }) => {
-                download.handle_response(sent, (height, id), response, requests, now);
-                self.state = State::Downloading { download, trust };
-                return;
-            }
             (State::Requesting { peer: asked, trust }, Request::CatchUp(_))
                 if asked == peer && !sent.has_timed_out =>
             {
@@ -309,11 +307,7 @@ impl CatchUp {
                 if !sent.has_timed_out {
                     self.max_page_bytes = BLOCK_PAGE_BYTES.min(2 * self.max_page_bytes);
                 }
-                self.apply_page(peer, page, now);
-                if !sent.has_timed_out && sent.response_bytes >= MIN_PREFETCHING_PAGE_BYTES {
-                    self.prefetch_page(&trust, local, requests, context);
-                }
-                return;
+                return self.apply_page(peer, page, now);
             }
             Response::Busy
                 if matches!(
@@ -344,14 +338,28 @@ impl CatchUp {
                     let Offer { checkpoint: signed, manifest, .. } = *offer;
                     let checkpoint = signed.checkpoint.clone();
                     let proof = StateProof::Checkpoint(Box::new(signed));
-                    self.start_download(peer, (checkpoint, proof), &manifest, trust, local, now)
+                    self.start_download(
+                        peer,
+                        (checkpoint, proof),
+                        &manifest,
+                        trust,
+                        (local, requests),
+                        now,
+                    )
                 })
             }
             Response::InitialStateOffer(offer) if is_ahead => {
                 trust.verify_initial_state(&offer).and_then(|()| {
                     let InitialStateOffer { checkpoint, lineage, manifest } = *offer;
                     let proof = StateProof::TrustedHash(lineage);
-                    self.start_download(peer, (checkpoint, proof), &manifest, trust, local, now)
+                    self.start_download(
+                        peer,
+                        (checkpoint, proof),
+                        &manifest,
+                        trust,
+                        (local, requests),
+                        now,
+                    )
                 })
             }
             response => {
@@ -413,38 +421,12 @@ impl CatchUp {
         // Only a peer that sends large pages keeps the connection's congestion window in use.
         let is_large = transaction_count >= LARGE_PAGE_TRANSACTIONS;
         self.preferred_peer = is_large.then_some(peer);
-        self.state = State::Applying {
-            peer: Some(peer),
-            epoch: last_block.header.epoch,
-            height: last_block.header.height,
-            deadline: now
-                + APPLY_TIMEOUT
-                + APPLY_TIMEOUT_PER_TRANSACTION * transaction_count as u32,
-            has_more: is_large
-                || page.blocks.len() >= LARGE_PAGE_BLOCKS
-                || !page.proof.descendants.is_empty(),
-            prefetch: None,
-        };
-        self.spare_builder = None;
-        self.events.push(SyncEvent::Blocks(page));
-    }
-
-    fn prefetch_page(
-        &mut self,
-        trust: &TrustChain,
-        local: &LocalState,
-        requests: &mut Requests,
-        context: &mut Context,
-    ) {
-        let request = self.build_request(trust, local, context.now.wall_ms);
-        if let State::Applying { peer: Some(peer), height, prefetch, .. } = &mut self.state
-            && request.accepts_blocks
-            && !requests.has_pending_page(peer)
-        {
-            let request = CatchUpRequest { height: *height, ..request };
-            requests.send_request(*peer, Request::CatchUp(request), context);
-            *prefetch = Some(Prefetch::Outstanding);
-        }
+        let has_more = is_large
+            || page.blocks.len() >= LARGE_PAGE_BLOCKS
+            || !page.proof.descendants.is_empty();
+        self.state = State::Applying { epoch: last_block.header.epoch, follows_snapshot: false };
+        self.stalled_download = None;
+        self.events.push(self.pipeline.follow_page((peer, page), has_more, now));
     }
 
     fn start_download(
@@ -453,26 +435,28 @@ impl CatchUp {
         checkpoint: (Checkpoint, StateProof),
         manifest: &[u8],
         trust: Box<TrustChain>,
-        local: &LocalState,
+        (local, requests): (&LocalState, &Requests),
         now: Duration,
     ) -> Result<(), OfferError> {
         // The manifest is verified, and a connected peer has no version beyond the next one.
         let Ok(manifest) = Manifest::from_bytes(manifest) else {
             return self.end_at_version(local.versions.newest.next(), local);
         };
-        let mut builder = match self.spare_builder.take() {
-            Some(mut builder) => {
-                builder.replace_manifest(manifest);
-                builder
-            }
-            None => SnapshotBuilder::new(manifest, &local.snapshot),
+        let (mut builder, late_chunks) = match self.stalled_download.take() {
+            Some(download) => download.replace_manifest(manifest, requests),
+            None => (SnapshotBuilder::new(manifest, &local.snapshot), LateChunks::default()),
         };
         builder.reuse_snapshot(&local.snapshot);
         self.offering_peer = Some(peer);
         let Checkpoint { epoch, height, .. } = checkpoint.0;
         tracing::info!(%epoch, %height, chunk_count = builder.get_missing_count(), "fetching a snapshot");
-        let download =
-            Box::new(Download::new(checkpoint, builder, self.resources.clone(), peer, now));
+        let download = Box::new(Download::new(
+            checkpoint,
+            (builder, late_chunks),
+            self.resources.clone(),
+            peer,
+            now,
+        ));
         (self.state, self.trust_error) = (State::Downloading { download, trust }, None);
         Ok(())
     }
@@ -523,21 +507,14 @@ impl CatchUp {
         let is_log_checked = local.has_distrusted_key()
             || download.log_check.advance_check(is_downloaded, local, requests, context);
         if is_downloaded && is_log_checked {
-            let deadline = context.now.monotonic + 8 * APPLY_TIMEOUT;
-            let epoch = download.checkpoint.epoch;
+            let (epoch, peers) = (download.checkpoint.epoch, download.list_serving_peers());
             let (byte_count, stored_chunk_count) =
                 (download.received_bytes, download.store_source.read_ids.len());
             tracing::info!(%height, byte_count, stored_chunk_count, "fetched a snapshot");
             match self.finish_download(*download, local) {
                 Ok(()) => {
-                    self.state = State::Applying {
-                        peer: None,
-                        epoch,
-                        height,
-                        deadline,
-                        has_more: true,
-                        prefetch: None,
-                    }
+                    self.pipeline.follow_snapshot(height, peers, context.now.monotonic);
+                    self.state = State::Applying { epoch, follows_snapshot: true };
                 }
                 Err(error) => {
                     tracing::error!(%height, %error, "refusing an authenticated snapshot");
@@ -551,7 +528,7 @@ impl CatchUp {
             let (byte_count, missing_count) =
                 (download.received_bytes, download.builder.get_missing_count());
             tracing::info!(%height, byte_count, missing_count, "no peer serves the snapshot any longer");
-            self.spare_builder = Some(download.builder);
+            self.stalled_download = Some(download);
             self.restart_attempt();
         }
     }

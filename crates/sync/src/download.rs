@@ -3,12 +3,17 @@
 //! Many connections matter on long paths, since each starts with a small congestion window. The
 //! first request to a peer also makes it pin the snapshot. For a chunk of which this node has another
 //! version, it sends the fingerprints of the pages and receives those that differ.
+//!
+//! On a slow link, a request times out long before its chunk arrives. It keeps its slot in the window while
+//! that may be the cause, its peer gets no further request, and its chunk counts even after a newer offer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_chain::{ChunkId, ChunkVersion, SnapshotBuilder, SnapshotError};
+use handoff_chain::{
+    ChunkId, ChunkVerifier, ChunkVersion, Manifest, SnapshotBuilder, SnapshotError,
+};
 use handoff_storage::History;
 use handoff_types::*;
 
@@ -30,6 +35,8 @@ const MAX_WINDOW: usize = 512;
 const MIN_WINDOW: usize = 2;
 /// How long the download waits with no request outstanding, while its sources are skipped.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The longest that a request keeps its slot.
+const MAX_TRANSIT_TIME: Duration = Duration::from_secs(120);
 /// One thread verifies this many whole chunks in about 0.1 s.
 const MIN_CHUNKS_PER_THREAD: usize = 256;
 
@@ -61,6 +68,27 @@ struct Verification {
     result: Result<ChunkVersion, SnapshotError>,
 }
 
+/// What a download knows of the chunks that arrive after their timeout.
+#[derive(Default)]
+pub struct LateChunks {
+    /// For the pending requests of earlier snapshots.
+    verifiers: BTreeMap<(Height, ChunkId), ChunkVerifier>,
+    /// How long the last missing chunk took.
+    latency: Duration,
+    /// When that chunk arrived, or else when the first offer did.
+    received_at: Option<Duration>,
+}
+
+impl LateChunks {
+    /// Whether the pending request `sent` is likelier to be in transit than lost. While no chunk
+    /// arrives, each repetition waits twice as long as the last.
+    fn is_in_transit(&self, sent: &SentRequest, now: Duration) -> bool {
+        let idle_time =
+            self.received_at.map_or(Duration::ZERO, |at| sent.sent_at.saturating_sub(at));
+        now < sent.sent_at + idle_time.max(2 * self.latency).min(MAX_TRANSIT_TIME)
+    }
+}
+
 pub struct Download {
     pub checkpoint: Checkpoint,
     pub proof: StateProof,
@@ -76,6 +104,9 @@ pub struct Download {
     pool: WorkerPool<Verification>,
     unverified_chunks: BTreeSet<ChunkId>,
     sources: BTreeSet<PublicKey>,
+    /// The sources that have delivered a valid chunk.
+    serving_peers: BTreeSet<PublicKey>,
+    late_chunks: LateChunks,
     /// The peers that lack the snapshot or sent an invalid chunk of it.
     refusals: BTreeSet<PublicKey>,
     /// Halved by a timeout and increased by a chunk.
@@ -89,7 +120,7 @@ pub struct Download {
 impl Download {
     pub fn new(
         (checkpoint, proof): (Checkpoint, StateProof),
-        builder: SnapshotBuilder,
+        (builder, mut late_chunks): (SnapshotBuilder, LateChunks),
         DownloadResources { history, stores, max_thread_count }: DownloadResources,
         source: PublicKey,
         now: Duration,
@@ -102,7 +133,10 @@ impl Download {
         let queue = builder.iter_missing_chunks().map(|id| (get_priority(id), id)).collect();
         let thread_count =
             max_thread_count.min(builder.get_missing_count() / MIN_CHUNKS_PER_THREAD);
+        late_chunks.received_at.get_or_insert(now);
         Self {
+            late_chunks,
+            serving_peers: BTreeSet::new(),
             log_check: LogCheck::new(history, &checkpoint),
             store_source: StoreSource::new(stores, &builder, thread_count),
             checkpoint,
@@ -126,6 +160,30 @@ impl Download {
         self.checkpoint.height
     }
 
+    pub fn list_serving_peers(&self) -> Vec<PublicKey> {
+        self.serving_peers.iter().copied().collect()
+    }
+
+    /// Returns what the download of the state with `manifest` takes over.
+    pub fn replace_manifest(
+        self,
+        manifest: Manifest,
+        requests: &Requests,
+    ) -> (SnapshotBuilder, LateChunks) {
+        let Self { mut builder, mut late_chunks, checkpoint, .. } = self;
+        let mut earlier_verifiers = std::mem::take(&mut late_chunks.verifiers);
+        for sent in requests.iter_pending() {
+            let Request::Chunk { height, id } = sent.request else { continue };
+            let verifier = match height == checkpoint.height {
+                true => builder.create_verifier(id).ok(),
+                false => earlier_verifiers.remove(&(height, id)),
+            };
+            late_chunks.verifiers.extend(verifier.map(|verifier| ((height, id), verifier)));
+        }
+        builder.replace_manifest(manifest);
+        (builder, late_chunks)
+    }
+
     pub fn is_verifying(&self) -> bool {
         self.pool.count_pending() > 0 || self.store_source.is_active()
     }
@@ -137,11 +195,15 @@ impl Download {
         context: &Context,
     ) -> BTreeMap<PublicKey, usize> {
         self.sources.retain(|peer| context.transport.is_connected(peer));
-        let usable = self.sources.iter().filter(|peer| requests.is_usable(peer, context));
+        let late_peers = requests.list_late_peers();
+        let usable = (self.sources.iter())
+            .filter(|peer| requests.is_usable(peer, context) && !late_peers.contains(peer));
         let mut loads: BTreeMap<PublicKey, usize> = usable.map(|peer| (*peer, 0)).collect();
         let source_count = MAX_SOURCE_COUNT.min(self.builder.get_missing_count());
         while loads.len() < source_count && self.refusals.len() < MAX_REFUSAL_COUNT {
-            let is_known = |peer: &_| self.sources.contains(peer) || self.refusals.contains(peer);
+            let is_known = |peer: &_| {
+                [&self.sources, &self.refusals, &late_peers].iter().any(|set| set.contains(peer))
+            };
             let Some(peer) = requests.sample_peer(is_known, context) else { break };
             self.sources.insert(peer);
             loads.insert(peer, 0);
@@ -152,15 +214,20 @@ impl Download {
     /// Fills the window. Returns `false` if the download has stalled and needs a newer offer.
     pub fn request_chunks(&mut self, requests: &mut Requests, context: &mut Context) -> bool {
         let height = self.get_height();
-        let outstanding = requests.iter_outstanding().filter_map(|sent| match sent.request {
-            Request::Chunk { height: other, id } if other == height => Some((id, sent.peer)),
-            _ => None,
-        });
-        let outstanding: Vec<_> = outstanding.collect();
-        let mut active_count = outstanding.len() + self.pool.count_pending();
-        let free_count = self.window.saturating_sub(active_count);
+        let (mut outstanding, mut lost_ids) = (Vec::new(), BTreeSet::new());
+        let mut timely_count = self.pool.count_pending();
+        for sent in requests.iter_pending() {
+            let Request::Chunk { id, .. } = sent.request else { continue };
+            timely_count += usize::from(!sent.has_timed_out);
+            match !sent.has_timed_out || self.late_chunks.is_in_transit(sent, context.now.monotonic)
+            {
+                true => outstanding.push((id, sent.peer)),
+                false => _ = lost_ids.insert(id),
+            }
+        }
+        let free_count = self.window.saturating_sub(outstanding.len() + self.pool.count_pending());
         // The search of the queue passes all active chunks, so a large window is filled in batches.
-        if free_count < self.window / (INITIAL_WINDOW / 4) {
+        if free_count < self.window / (INITIAL_WINDOW / 4) && timely_count > 0 {
             return true;
         }
         let mut loads = self.select_sources(requests, context);
@@ -180,25 +247,27 @@ impl Download {
         }
         finished.iter().for_each(|entry| _ = self.queue.remove(entry));
         for id in due_ids {
-            let best = loads
-                .iter_mut()
-                .min_by_key(|(peer, load)| (requests.get_failure_count(peer), **load));
+            // A second silent peer would double the wait.
+            let is_risky = |peer| lost_ids.contains(&id) && !self.serving_peers.contains(peer);
+            let best = loads.iter_mut().min_by_key(|(peer, load)| {
+                (requests.get_failure_count(peer), is_risky(*peer), **load)
+            });
             let Some((peer, load)) = best else { break };
             *load += 1;
-            active_count += 1;
+            timely_count += 1;
             let fingerprints = (!self.whole_chunks.contains(&id))
                 .then(|| self.builder.compute_fingerprints(id, requests.sample_salt()));
             requests.send_chunk_request(*peer, (height, id), fingerprints.flatten(), context);
         }
         let is_recent = context.now.monotonic < self.last_progress_at + STALL_TIMEOUT;
-        active_count > 0 || (!self.sources.is_empty() && is_recent)
+        timely_count > 0 || (!self.sources.is_empty() && is_recent)
     }
 
     pub fn shrink_window(&mut self) {
         self.window = MIN_WINDOW.max(self.window / 2);
     }
 
-    /// A response for an earlier height counts if its chunk is unchanged, and is harmless if not.
+    /// A chunk of an earlier height counts as another version if it has changed.
     pub fn handle_response(
         &mut self,
         sent: &SentRequest,
@@ -214,7 +283,10 @@ impl Download {
         match response {
             Response::Bytes(_) if self.builder.has_chunk(id) => {}
             Response::Bytes(bytes) => {
-                let (sent, verifier) = (*sent, self.builder.create_verifier(id));
+                let earlier_verifier = self.late_chunks.verifiers.remove(&(height, id));
+                let verifier =
+                    earlier_verifier.map_or_else(|| self.builder.create_verifier(id), Ok);
+                let sent = *sent;
                 self.unverified_chunks.insert(id);
                 self.pool.submit_job(move || {
                     let result = verifier.and_then(|verifier| match sent.has_fingerprints {
@@ -254,6 +326,9 @@ impl Download {
                     let max_window = WINDOW_BYTES / self.mean_response_bytes;
                     self.window = max_window.clamp(INITIAL_WINDOW, MAX_WINDOW).min(self.window + 1);
                     self.last_progress_at = now;
+                    self.late_chunks.latency = now - sent.sent_at;
+                    self.late_chunks.received_at = Some(now);
+                    self.serving_peers.insert(sent.peer);
                     requests.record_success(&sent.peer);
                 }
                 Err(_) if height != self.get_height() => {}

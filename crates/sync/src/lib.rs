@@ -5,6 +5,7 @@
 
 mod archives;
 mod backfill;
+mod block_pipeline;
 mod budget;
 mod catch_up;
 mod download;
@@ -31,8 +32,8 @@ mod worker_pool;
 
 pub use evidence::ProgressEvidence;
 pub use message::{
-    CatchUpRequest, HistoryExtent, HistoryReport, InitialStateOffer, Message, Offer, Request,
-    Response,
+    BlockRange, CatchUpRequest, HistoryExtent, HistoryReport, InitialStateOffer, Message, Offer,
+    Request, Response,
 };
 pub use pruning::{Archives, PruningPolicy};
 pub use retention::push_unmatched;

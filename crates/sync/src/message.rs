@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ChunkId, PageFingerprints};
-use handoff_storage::{LogPage, SPLIT_PAGE_BYTES, SUBTREE_PAGE_LENGTH, SubtreePage};
+use handoff_storage::{Journal, LogPage, SPLIT_PAGE_BYTES, SUBTREE_PAGE_LENGTH, SubtreePage};
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::*;
 
@@ -13,6 +13,8 @@ const RESPONSE_TAG: u8 = 1;
 /// The first byte of an encoded [`Response::LogPage`].
 const LOG_PAGE_TAG: u8 = 6;
 pub(crate) const LOG_PAGE_BYTES: usize = 512 << 10;
+/// The most blocks in a [`BlockRange`].
+pub(crate) const MAX_RANGE_LENGTH: usize = 8192;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -115,6 +117,15 @@ pub enum Request {
         end: u64,
         size: u64,
     },
+    /// Up to `count` committed blocks of one epoch from height `from`, so that further ranges can be
+    /// requested before they arrive. They have at most `max_bytes` without compression, unless the first
+    /// exceeds that. A receiver of a generation below `generation_number` sends none.
+    BlockRange {
+        from: Height,
+        count: u32,
+        max_bytes: u32,
+        generation_number: u64,
+    },
 }
 
 /// Where the sender stands. The receiver responds with whatever gets it to the head sooner.
@@ -160,6 +171,32 @@ pub enum Response {
         page: LogPage,
     },
     SubtreeRoots(SubtreePage),
+    BlockRange(Box<BlockRange>),
+}
+
+/// A page of blocks as its sender stores them, which is compressed if they traveled so.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct BlockRange {
+    /// For [`Journal::decode_block`].
+    #[borsh(deserialize_with = "read_list::<_, MAX_RANGE_LENGTH>")]
+    pub blocks: Vec<Vec<u8>>,
+    pub proof: CommitProof,
+    /// The highest block that the sender could serve.
+    pub last_height: Height,
+}
+
+impl BlockRange {
+    /// Returns `None` unless the blocks have the heights from `from` on, and the size of a page.
+    pub fn decode_page(self, from: Height) -> Option<CommittedBlocks> {
+        let mut byte_count = 0;
+        let decode_block = |(bytes, height): (Vec<u8>, u64)| {
+            let block = Journal::decode_block(&bytes)?;
+            byte_count += block.payload.get_size();
+            (block.header.height.0 == height && byte_count <= SPLIT_PAGE_BYTES).then_some(block)
+        };
+        let blocks = self.blocks.into_iter().zip(from.0..=u64::MAX).map(decode_block);
+        Some(CommittedBlocks { blocks: blocks.collect::<Option<_>>()?, proof: self.proof })
+    }
 }
 
 /// A snapshot that the sender serves, and the proof of its manifest.
@@ -187,6 +224,7 @@ impl Request {
             (Self::CatchUp(request), Self::CatchUp(other)) => {
                 request == CatchUpRequest { max_page_bytes: request.max_page_bytes, ..other }
             }
+            (Self::BlockRange { from, .. }, Self::BlockRange { from: other, .. }) => from == other,
             _ => self == other,
         }
     }
@@ -202,7 +240,9 @@ impl Request {
             Self::SubtreeRoots { .. } => 2 * SUBTREE_PAGE_LENGTH as usize * size_of::<Hash>(),
             // A transcript fits in a payload, and a validator set is smaller.
             Self::Blob(_) => 2 * MAX_PAYLOAD_BYTES,
-            Self::CatchUp(_) | Self::Chunk { .. } => SPLIT_PAGE_BYTES + 2 * MAX_PAYLOAD_BYTES,
+            Self::CatchUp(_) | Self::Chunk { .. } | Self::BlockRange { .. } => {
+                SPLIT_PAGE_BYTES + 2 * MAX_PAYLOAD_BYTES
+            }
         }
     }
 }

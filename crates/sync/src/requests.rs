@@ -6,7 +6,7 @@
 //! Verification that yields nothing is also charged to a budget, which all peers outside the
 //! validator set share. So new identities cannot escape the backoff.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use handoff_chain::{ChunkId, PageFingerprints};
@@ -27,7 +27,7 @@ const MAX_PAGE_TIMEOUT_EXTENSION: Duration = Duration::from_secs(2);
 const DEFERRAL: Duration = Duration::from_millis(50);
 /// How long a timed-out request and a peer's failures are remembered.
 const RECORD_LIFETIME: Duration = Duration::from_secs(30);
-/// How long a timed-out request for blocks is remembered. A page of 4 MiB takes this long at 7 kB/s.
+/// How long a timed-out request for blocks or a chunk is remembered. 4 MiB take this long at 7 kB/s.
 const BLOCK_REQUEST_LIFETIME: Duration = Duration::from_secs(600);
 /// Each budget allows fruitless verification for one part in this many of the time.
 const VERIFICATION_COST_FACTOR: u32 = 5;
@@ -70,10 +70,16 @@ pub struct SentRequest {
     pub response_bytes: usize,
     budget_key: BudgetKey,
     deadline: Duration,
-    /// Whether a page of blocks may still match this request. A disconnection ends that, and so does
-    /// the response to a later request, since a peer responds in order.
+    /// Whether a page of blocks or a chunk may still match this request. A disconnection ends that, and
+    /// so does the response to a later request, since a peer responds in order.
     is_page_pending: bool,
     pub sent_at: Duration,
+}
+
+impl SentRequest {
+    pub fn get_timeout(&self) -> Duration {
+        self.deadline - self.sent_at
+    }
 }
 
 pub enum ReceivedResponse<'a> {
@@ -170,6 +176,8 @@ impl Requests {
             is_page_pending: matches!(
                 request,
                 Request::CatchUp(CatchUpRequest { accepts_blocks: true, max_page_bytes: 1.., .. })
+                    | Request::BlockRange { .. }
+                    | Request::Chunk { .. }
             ),
             sent_at: context.now.monotonic,
         };
@@ -191,6 +199,7 @@ impl Requests {
         let sent =
             self.sent.get_mut(&id).filter(|sent| peer.get_identities().contains(&sent.peer))?;
         let is_repeated = std::mem::replace(&mut sent.response_bytes, bytes.len()) > 0;
+        sent.is_page_pending = false;
         if is_repeated || bytes.len() > sent.request.get_max_response_bytes() {
             return None;
         }
@@ -233,9 +242,19 @@ impl Requests {
         }
     }
 
-    /// Whether a page of blocks from `peer` may be in transit.
+    /// The requests for blocks or chunks whose response may be in transit, even after a timeout.
+    pub fn iter_pending(&self) -> impl Iterator<Item = &SentRequest> {
+        self.sent.values().filter(|sent| sent.is_page_pending)
+    }
+
+    /// Whether a page of blocks or a chunk from `peer` may be in transit.
     pub fn has_pending_page(&self, peer: &PublicKey) -> bool {
-        self.sent.values().any(|sent| sent.peer == *peer && sent.is_page_pending)
+        self.iter_pending().any(|sent| sent.peer == *peer)
+    }
+
+    /// Lists the peers whose next response would wait behind one that has timed out.
+    pub fn list_late_peers(&self) -> BTreeSet<PublicKey> {
+        self.iter_pending().filter(|sent| sent.has_timed_out).map(|sent| sent.peer).collect()
     }
 
     /// The requests that have neither a response nor a timeout.

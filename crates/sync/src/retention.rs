@@ -19,6 +19,8 @@ const MAX_PIN_COUNT: usize = 6;
 const MAX_OBSERVER_PIN_COUNT: usize = 3;
 const PIN_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PIN_AGE: Duration = Duration::from_secs(300);
+/// How long the blocks that follow a state are kept after the last request for that state.
+const BLOCK_PIN_TIMEOUT: Duration = Duration::from_secs(20);
 /// All pins together hold at most the pages that this many transactions have replaced.
 const MAX_PIN_LAG: u64 = 2_000_000;
 /// A smaller state is fetched while it is among the recent ones, so it needs no pin.
@@ -39,6 +41,8 @@ pub struct Retention {
     signed: Option<(SignedCheckpoint, Snapshot)>,
     initial_state: Option<InitialState>,
     pins: BTreeMap<Height, Pin>,
+    /// The log size of each state whose following blocks a download will need, and its last request.
+    served_states: BTreeMap<Height, (u64, Duration)>,
 }
 
 /// Adds a state or a signed checkpoint to those that wait for their counterpart, oldest first.
@@ -140,6 +144,7 @@ impl Retention {
         now: Duration,
     ) -> Option<Snapshot> {
         let snapshot = self.find_snapshot(height)?.clone();
+        self.served_states.insert(height, (snapshot.get_log_size(), now));
         if let Some(pin) = self.pins.get_mut(&height) {
             pin.used_at = now;
         } else if self.has_free_slot(is_validator) {
@@ -158,6 +163,15 @@ impl Retention {
                 && now < pin.created_at + MAX_PIN_AGE
                 && log_size <= pin.snapshot.get_log_size() + MAX_PIN_LAG
         });
+        self.served_states.retain(|_, (served_size, used_at)| {
+            now < *used_at + BLOCK_PIN_TIMEOUT && log_size <= *served_size + MAX_PIN_LAG
+        });
+    }
+
+    /// Returns the first block that a peer will request after its download. Without it, that peer
+    /// would need another snapshot.
+    pub fn get_first_pinned_block(&self) -> Option<Height> {
+        self.served_states.keys().next().map(|height| height.next())
     }
 }
 

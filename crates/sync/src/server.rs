@@ -3,6 +3,7 @@
 //! Each request reads a bounded amount. The validators that are being served get equal shares of
 //! one byte rate, and all peers outside the validator sets count as one of them. Among those, an
 //! address that stays within its part may exceed the common burst, so no other address can exclude it.
+//! A leader or a standby under load serves a small part of that rate, so peers turn to the others.
 //! A request past a limit gets [`Response::Busy`].
 
 use std::time::Duration;
@@ -12,11 +13,11 @@ use handoff_storage::{LogPage, SPLIT_PAGE_BYTES, SUBTREE_LENGTH, Storage, Storag
 use handoff_types::*;
 
 use crate::budget::Budgets;
-use crate::message::LOG_PAGE_BYTES;
+use crate::message::{LOG_PAGE_BYTES, MAX_RANGE_LENGTH};
 use crate::requests::Context;
 use crate::retention::Retention;
 use crate::synchronizer::LocalState;
-use crate::{CatchUpRequest, Message, Offer, Request, Response};
+use crate::{BlockRange, CatchUpRequest, Message, Offer, Request, Response};
 
 pub const BLOCK_PAGE_BYTES: usize = SPLIT_PAGE_BYTES;
 /// About 110 KB, and 0.3 s of verification.
@@ -48,6 +49,8 @@ const EPOCH_BYTES: u64 = 16 << 20;
 pub struct Server {
     pub storage: Storage,
     pub retention: Retention,
+    /// Whether this node proposes large blocks, or may have to at any moment.
+    pub is_loaded_proposer: bool,
     budgets: Budgets,
     source_budgets: Budgets<Option<PeerSource>>,
 }
@@ -70,11 +73,23 @@ fn get_time_per_byte(peer: &PublicKey, transport: &dyn Transport) -> Duration {
     if is_local { LOCAL_TIME_PER_BYTE } else { TIME_PER_BYTE }
 }
 
+/// Damaged blocks count as absent, since this node has executed them and other peers have them.
+fn ignore_damage<T>(page: Result<Option<T>, StorageError>) -> Result<Option<T>, StorageError> {
+    match page {
+        Err(error) if error.is_damage() => {
+            tracing::error!(%error, "this node cannot restart until it has pruned a damaged segment");
+            Ok(None)
+        }
+        result => result,
+    }
+}
+
 impl Server {
     pub fn new(storage: Storage) -> Self {
         Self {
             storage,
             retention: Retention::default(),
+            is_loaded_proposer: false,
             budgets: Budgets::new(MAX_BURST),
             source_budgets: Budgets::new(MAX_SOURCE_BURST),
         }
@@ -82,6 +97,7 @@ impl Server {
 
     pub fn release_resources(&mut self, now: Duration) {
         self.retention.release_pins(now);
+        self.storage.journal.pin_blocks(self.retention.get_first_pinned_block());
         self.budgets.remove_full_budgets(now);
         self.source_budgets.remove_full_budgets(now);
     }
@@ -121,7 +137,10 @@ impl Server {
         context: &Context,
     ) {
         // A single peer gets the whole rate. Many leave half of it to the commit path.
-        let share_count = 2 * self.budgets.count_active_budgets() as u32 - 1;
+        let mut share_count = 2 * self.budgets.count_active_budgets() as u32 - 1;
+        if self.is_loaded_proposer {
+            share_count *= context.validators.get_members().len() as u32;
+        }
         let time_per_byte = get_time_per_byte(&peer.get_identity(), context.transport);
         self.charge_cost(peer, time_per_byte * byte_count as u32 * share_count, local, context);
     }
@@ -180,7 +199,7 @@ impl Server {
         local: &LocalState,
         now: Duration,
     ) -> Result<Option<Response>, StorageError> {
-        let Storage { history, blobs, .. } = &self.storage;
+        let Storage { history, blobs, journal, .. } = &self.storage;
         Ok(match request {
             Request::CatchUp(CatchUpRequest { max_page_bytes: 0, .. }) => Some(Response::Busy),
             Request::CatchUp(request) => {
@@ -216,6 +235,21 @@ impl Server {
             }
             Request::SubtreeRoots { start, end, subtree_count } => {
                 history.read_subtree_page(start..end, subtree_count)?.map(Response::SubtreeRoots)
+            }
+            Request::BlockRange { generation_number, .. }
+                if generation_number > local.lineage.get_number() =>
+            {
+                None
+            }
+            Request::BlockRange { from, count, max_bytes, .. } => {
+                let limits = (
+                    MAX_RANGE_LENGTH.min(count as usize),
+                    BLOCK_PAGE_BYTES.min(max_bytes as usize),
+                );
+                ignore_damage(journal.read_encoded(from, limits))?.map(|(blocks, proof)| {
+                    let last_height = journal.get_last_height();
+                    Response::BlockRange(Box::new(BlockRange { blocks, proof, last_height }))
+                })
             }
             Request::Blob(key) => blobs.get(key)?.map(Response::Bytes),
         })
@@ -259,19 +293,12 @@ impl Server {
         Ok(page.filter(is_requested).map(Response::LogPage))
     }
 
-    /// Damaged blocks count as absent, since this node has executed them and other peers have them.
     fn read_blocks(
         &self,
         request: &CatchUpRequest,
     ) -> Result<Option<CommittedBlocks>, StorageError> {
         let max_bytes = BLOCK_PAGE_BYTES.min(request.max_page_bytes as usize);
-        match self.storage.journal.read_committed(request.height.next(), max_bytes) {
-            Err(error) if error.is_damage() => {
-                tracing::error!(%error, "this node cannot restart until it has pruned a damaged segment");
-                Ok(None)
-            }
-            result => result,
-        }
+        ignore_damage(self.storage.journal.read_committed(request.height.next(), max_bytes))
     }
 
     fn build_catch_up(

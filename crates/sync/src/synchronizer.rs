@@ -118,6 +118,7 @@ pub struct Synchronizer {
     retirement: Retirement,
     log_role: LogRole,
     stores: Option<Arc<dyn ObjectStores>>,
+    has_execution_backlog: bool,
 }
 
 impl Synchronizer {
@@ -153,6 +154,7 @@ impl Synchronizer {
             backfill: Backfill::new(storage),
             retirement: Retirement::default(),
             stores: None,
+            has_execution_backlog: false,
         }
     }
 
@@ -259,6 +261,18 @@ impl Synchronizer {
         self.catch_up.record_claim(peer_ahead);
     }
 
+    /// Reports the height from which the replica holds every committed block, so that those are not fetched.
+    pub fn set_first_held_height(&mut self, height: Option<Height>) {
+        self.catch_up.pipeline.first_held_height = height;
+    }
+
+    /// The leader or a standby of a chain with large blocks serves little. Backfill pauses while the
+    /// replica has a backlog of blocks to execute.
+    pub fn set_load(&mut self, is_loaded_proposer: bool, has_execution_backlog: bool) {
+        self.server.is_loaded_proposer = is_loaded_proposer;
+        self.has_execution_backlog = has_execution_backlog;
+    }
+
     /// Checks whether the validator `peer` is on another history. One that is behind offers nothing
     /// that would show it.
     pub fn compare_handoffs(&mut self, peer: PublicKey, now: Time, transport: &mut dyn Transport) {
@@ -297,7 +311,9 @@ impl Synchronizer {
                 ))
                 .map_or(Ok(()), |conflict| Err(self.server.storage.record_conflict(conflict)));
             }
-            if let Request::CatchUp(_) | Request::Chunk { .. } = sent.request {
+            if let Request::CatchUp(_) | Request::Chunk { .. } | Request::BlockRange { .. } =
+                sent.request
+            {
                 self.catch_up.handle_response(&sent, response, local, requests, context);
                 return Ok(());
             }
@@ -394,7 +410,7 @@ impl Synchronizer {
         let catch_up_deadline = self.catch_up.advance_state(local, requests, context);
         self.retain_downloaded_snapshots();
         let Self { local, requests, .. } = self;
-        let mut is_paused = self.catch_up.is_fetching_snapshot();
+        let mut is_paused = self.catch_up.is_gaining() || self.has_execution_backlog;
         match &mut self.log_role {
             LogRole::Archive(durable) => _ = durable.schedule_sync(now.monotonic),
             LogRole::Pruning(pruner) => {

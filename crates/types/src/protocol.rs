@@ -124,6 +124,8 @@ define_features! {
         DirectConnections,
         /// The relay of a large parity shard sends it to the rest of its group only on request.
         DeferredParity,
+        /// A node that is behind requests compressed blocks by ranges of heights, from any program that speaks this version.
+        BlockRanges,
     }
 }
 

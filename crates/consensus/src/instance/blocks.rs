@@ -6,7 +6,7 @@ use handoff_types::{Block, ChainHead, CommittedBlocks, Hash, Height, SharedPaylo
 
 use super::Consensus;
 use crate::leaders::Tip;
-use crate::{ConsensusError, MissingBlock, OrderingCore};
+use crate::{ConsensusError, MissingBlock, OrderingCore, PayloadCodec};
 
 impl Consensus {
     pub fn get_core(&self) -> &OrderingCore {
@@ -30,6 +30,13 @@ impl Consensus {
     /// Stores a block of this epoch from this node's own journal.
     pub fn add_journaled_block(&mut self, block: Block) {
         self.core.add_journaled_block(block);
+    }
+
+    /// Compresses the payloads that a node with a [backlog](OrderingCore::has_backlog) does not need yet,
+    /// and decodes those that it does. Call it before [`Consensus::take_committed_blocks`]. Returns
+    /// whether any payload has changed its form.
+    pub fn convert_payloads(&mut self, codec: &dyn PayloadCodec) -> bool {
+        self.core.convert_payloads(codec)
     }
 
     /// Moves the head to a later block of this epoch, whose state was verified by other means.

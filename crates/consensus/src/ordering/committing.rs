@@ -28,6 +28,9 @@ impl OrderingCore {
     /// Returns the blocks up to the highest commit certificate for which the tree has all of them. So
     /// a node whose payloads lag behind its certificates keeps committing.
     pub(crate) fn find_decided_blocks(&self) -> Option<CommittedBlocks> {
+        if self.is_executing_backlog() {
+            return self.find_backlog_prefix();
+        }
         let is_pending = |certificate: &&Certificate| {
             certificate.get_round() > self.get_head().round && !self.is_finished()
         };

@@ -3,6 +3,7 @@
 //! Every header without a certificate passes `OrderingCore::can_admit`, whether it came in a
 //! proposal, from a relay or as a fetched ancestor.
 
+mod backlog;
 mod certificates;
 mod committing;
 mod tree;
@@ -15,6 +16,7 @@ use handoff_types::{
     ValidatorIndex, VoteTarget, is_regular_link, planted_bug,
 };
 
+pub use backlog::PayloadCodec;
 pub(crate) use certificates::CertificateStore;
 pub(crate) use tree::{BlockId, Node, PathError, Verification};
 pub(crate) use voting::{MAX_SYNC_DELAY, OwnVotes, is_common_vote};
@@ -147,7 +149,7 @@ impl OrderingCore {
     /// A node that is further behind than half of the tree catches up through pages of committed
     /// blocks. Each term of an outage can add a certified block without a commit, so the distance
     /// then counts from the highest of those.
-    pub(crate) fn is_within_reach(&self, height: Height) -> bool {
+    pub fn is_within_reach(&self, height: Height) -> bool {
         let certified = self.tree.get_node(&self.get_highest_id().1);
         let certified = certified.filter(|_| self.has_all_commits());
         let base = certified.map_or(self.get_head().height, |node| node.header.height);
@@ -167,8 +169,7 @@ impl OrderingCore {
         block_hash: &Hash,
         payload: &SharedPayload,
     ) -> Result<Option<Block>, ConsensusError> {
-        let Some(node) = self.tree.get_node(block_hash).filter(|node| node.payload.is_none())
-        else {
+        let Some(node) = self.tree.get_node(block_hash).filter(|node| !node.has_payload()) else {
             return Ok(None);
         };
         let block = Block { header: node.header.clone(), payload: payload.clone() };
@@ -215,7 +216,7 @@ impl OrderingCore {
                 Err(PathError::Missing(id)) => Some(id),
                 Err(PathError::Abandoned) => continue,
             };
-            let incomplete = self.tree.iter_ancestors(id).filter(|node| node.payload.is_none());
+            let incomplete = self.tree.iter_ancestors(id).filter(|node| !node.has_payload());
             let incomplete = incomplete.map(|node| ((node.header.round, node.hash), true));
             let blocks: Vec<_> = incomplete.chain(absent_id.map(|id| (id, false))).collect();
             for ((round, hash), has_header) in blocks.into_iter().rev() {

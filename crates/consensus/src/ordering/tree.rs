@@ -24,6 +24,8 @@ pub(crate) struct Node {
     pub hash: Hash,
     pub header: Header,
     pub payload: Option<SharedPayload>,
+    /// Replaces `payload` in a backlog.
+    pub compressed_payload: Option<Vec<u8>>,
     pub payload_bytes: usize,
     pub is_journaled: bool,
     pub verification: Verification,
@@ -32,6 +34,10 @@ pub(crate) struct Node {
 impl Node {
     pub fn get_parent_id(&self) -> BlockId {
         (self.header.parent.target.round, self.header.get_parent_hash())
+    }
+
+    pub fn has_payload(&self) -> bool {
+        self.payload.is_some() || self.compressed_payload.is_some()
     }
 
     pub fn get_block(&self) -> Option<Block> {
@@ -75,6 +81,20 @@ impl BlockTree {
         self.nodes.get_mut(hash)
     }
 
+    pub fn iter_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.values()
+    }
+
+    /// `edit_node` may change the form of a payload, or remove it.
+    pub fn edit_nodes(&mut self, mut edit_node: impl FnMut(&mut Node)) {
+        for node in self.nodes.values_mut() {
+            edit_node(node);
+            if !node.has_payload() {
+                self.payload_bytes -= std::mem::take(&mut node.payload_bytes);
+            }
+        }
+    }
+
     pub fn get_size(&self) -> Window {
         Window { block_count: self.nodes.len(), payload_bytes: self.payload_bytes }
     }
@@ -89,6 +109,7 @@ impl BlockTree {
             hash,
             header: header.clone(),
             payload: None,
+            compressed_payload: None,
             payload_bytes: 0,
             is_journaled: false,
             verification: Verification::Unrequested,
@@ -106,12 +127,28 @@ impl BlockTree {
         let size = if payload.is_empty() { 0 } else { payload.get_size() };
         let has_capacity = size == 0 || self.payload_bytes + size <= max_bytes;
         match self.nodes.get_mut(hash) {
-            Some(node) if node.payload.is_none() && has_capacity => {
+            Some(node) if !node.has_payload() && has_capacity => {
                 (node.payload, node.payload_bytes) = (Some(payload), size);
                 self.payload_bytes += size;
                 true
             }
             _ => false,
+        }
+    }
+
+    /// Removes the oldest compressed payloads up to `max_round`, until all payloads have `max_bytes`.
+    pub fn remove_compressed_payloads(&mut self, max_bytes: usize, max_round: Round) {
+        let is_removable = |node: &&mut Node| {
+            node.compressed_payload.is_some()
+                && node.header.round <= max_round
+                && !node.is_journaled
+        };
+        while self.payload_bytes > max_bytes
+            && let Some(node) =
+                self.nodes.values_mut().filter(is_removable).min_by_key(|node| node.header.round)
+        {
+            node.compressed_payload = None;
+            self.payload_bytes -= std::mem::take(&mut node.payload_bytes);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Scripted checks of the voting, timeout, commit and leadership rules, with real signatures.
 
 mod aggregation;
+mod backlog;
 mod committee;
 mod committing;
 mod conflicts;

@@ -113,11 +113,16 @@ impl BlockFetcher {
             self.ancestor_fetch = AncestorFetch::default();
         }
         let mut can_request_ancestors = now >= self.ancestor_fetch.deadline;
-        let missing: Vec<_> = list_missing
+        let mut missing: Vec<_> = list_missing
             .filter(|(_, block)| {
                 !is_lagging || block.has_header || std::mem::take(&mut can_request_ancestors)
             })
             .collect();
+        // Only pages reach the oldest blocks of a backlog, and a new gap would extend what they must cover.
+        let has_backlog = epochs.current.consensus.get_core().has_backlog();
+        if has_backlog {
+            missing.reverse();
+        }
         let block_bytes = epochs.current.consensus.get_block_bytes();
         let leader_request_count =
             LEADER_REQUEST_COUNT.min(1 + LEADER_REQUEST_BYTES / block_bytes.max(1));
@@ -130,20 +135,27 @@ impl BlockFetcher {
             let attempt_count =
                 if is_limited { self.ancestor_fetch.outstanding_count } else { attempt_count };
             let validators = live.state.get_validators();
-            let near_peers = near_validators.iter().filter(|peer| host.is_connected(peer));
+            let leader = live.consensus.get_leader().map(|index| live.get_identity(index));
+            // A node that is behind fetches many blocks, and a quorum has each committed one.
+            let commit = &live.consensus.get_core().get_certificates().commit;
+            let spares_leader = (is_lagging || has_backlog)
+                && block_bytes >= LEADER_REQUEST_BYTES / LEADER_REQUEST_COUNT
+                && commit.as_ref().is_some_and(|commit| block.round <= commit.get_round());
+            let is_spared = |peer: &PublicKey| spares_leader && leader == Some(*peer);
+            let near_peers =
+                near_validators.iter().filter(|peer| host.is_connected(peer) && !is_spared(peer));
             let near_peers: Vec<_> = near_peers.copied().collect();
             let peer = match attempt_count == 0 && !near_peers.is_empty() {
                 true => Some(near_peers[randomness.sample_index(near_peers.len())]),
-                false => sample_peer(validators, randomness, host),
+                false => match sample_peer(validators, randomness, host) {
+                    Some(peer) if is_spared(&peer) => sample_peer(validators, randomness, host),
+                    peer => peer,
+                },
             };
             let request_count = leader_request_count * attempt_count.min(1 << 10) as usize;
             let asks_leader =
                 randomness.sample_index(validators.get_members().len()) < request_count;
-            let leader = live
-                .consensus
-                .get_leader()
-                .filter(|_| asks_leader)
-                .map(|index| live.get_identity(index));
+            let leader = leader.filter(|_| asks_leader && !spares_leader);
             let recipients: Vec<_> =
                 peer.into_iter().chain(leader.filter(|leader| Some(*leader) != peer)).collect();
             if let Some(peer) = peer {

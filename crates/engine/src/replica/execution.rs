@@ -111,6 +111,7 @@ impl Replica {
     /// Gives an idle executor its next job, and returns whether there was one. The next epoch's
     /// blocks wait until it is the current one.
     pub(super) fn start_execution(&mut self, host: &mut dyn Host) -> bool {
+        self.compress_backlog();
         if self.execution.running.is_some() {
             return false;
         }
@@ -168,6 +169,8 @@ impl Replica {
                 _ => {}
             }
         }
+        // An early page may have added blocks.
+        self.compress_backlog();
         let committed = self.epochs.current.consensus.take_committed_blocks(now.monotonic);
         committed
             .map(|committed| self.execute_committed(committed, Origin::Consensus, host))
@@ -187,6 +190,11 @@ impl Replica {
             return Ok(());
         }
         self.epochs.current.consensus.handle_certificate(&certificate, now.monotonic)?;
+        self.streams.record_early_page(
+            page,
+            self.epochs.current.consensus.get_core(),
+            now.monotonic,
+        );
         self.receive_fetched_blocks(page.blocks.iter().rev().cloned().collect(), now.monotonic)
     }
 

@@ -4,6 +4,7 @@
 //! each other, so the methods of [`Replica`] only carry messages and effects between them.
 
 mod announcements;
+mod backlog;
 mod block_fetcher;
 mod block_server;
 mod block_sizer;

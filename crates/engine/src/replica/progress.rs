@@ -41,6 +41,8 @@ pub(super) struct Progress {
     first_claim_at: Option<Duration>,
     /// The height that each validator has advertised since the last commit.
     claimed_heights: BTreeMap<PublicKey, Height>,
+    /// The fields of the last [`SyncInput::Load`].
+    reported_load: (bool, bool),
 }
 
 impl Progress {
@@ -141,8 +143,25 @@ impl Replica {
             self.streams.feed.is_delivering(now)
                 && claim.height.0 <= head.height.0 + FAR_AHEAD_BLOCKS
         };
-        let peer_ahead = advertised.as_ref().filter(|claim| !is_fed(claim)).map(|claim| claim.peer);
-        host.post(SyncInput::Progress { epoch_state: self.get_state().clone(), head, peer_ahead });
+        // So would a page of the blocks that wait only for this node's executor or disk.
+        let core = self.epochs.current.consensus.get_core();
+        let first_held_height = core.find_first_held_height();
+        let has_next_block = first_held_height == Some(core.get_head().height.next())
+            && (!self.execution.get_running_blocks().is_empty() || host.is_storage_backlogged());
+        let claim = advertised.as_ref().filter(|claim| !is_fed(claim) && !has_next_block);
+        let peer_ahead = claim.map(|claim| claim.peer);
+        let epoch_state = self.get_state().clone();
+        host.post(SyncInput::Progress { epoch_state, head, peer_ahead, first_held_height });
+    }
+
+    fn report_load(&mut self, host: &mut dyn Host) {
+        let is_loaded_proposer =
+            self.block_sizer.is_loaded(host.get_time().monotonic) && self.is_proposer();
+        let has_backlog = self.epochs.current.consensus.get_core().has_backlog();
+        let load = (is_loaded_proposer, has_backlog);
+        if std::mem::replace(&mut self.progress.reported_load, load) != load {
+            host.post(SyncInput::Load { is_loaded_proposer, has_backlog });
+        }
     }
 
     /// While commits do not arrive by themselves, asks a few peers for their progress.
@@ -150,6 +169,7 @@ impl Replica {
         let (timeout, now) =
             (self.epochs.current.get_progress_timeout(), host.get_time().monotonic);
         let is_stalled = self.progress.last_live_commit_at.is_none_or(|at| now >= at + timeout);
+        self.report_load(host);
         // The synchronizer may have the next blocks in this node's own journal.
         if is_stalled || self.progress.advertised.is_some() {
             self.report_progress(host);

@@ -186,6 +186,29 @@ fn a_burst_of_blocks_delays_an_observer_by_at_most_twice_its_transmission_time()
     assert!(outage_s <= 5, "reads have failed for {outage_s} s");
 }
 
+/// The chain commits 1.3 Mbit/s, so the backlog takes 5 s of the link's spare capacity.
+#[test]
+fn an_observer_whose_link_has_four_times_the_rate_of_the_chain_catches_up_after_a_pause() {
+    let mut config = create_lan_config(7);
+    (config.hardware, config.chain.epoch_duration_ms) = (Some(Hardware::default()), 600_000);
+    let mut simulation = start_configured_network(config).unwrap();
+    let observer = simulation.add_observer().unwrap();
+    simulation.get_hardware_mut(observer).link_mbit_s = 5.3;
+    simulation.run_for(3 * SECOND).unwrap();
+    simulation.inject_fault(&[observer], Fault::Pause, 15 * SECOND).unwrap();
+    let mut lags = Vec::new();
+    for _ in 0..30 {
+        for _ in 0..50 {
+            simulation.submit_transfers(0, 20);
+            simulation.run_for(SECOND / 50).unwrap();
+        }
+        let status = simulation.get_status(observer).unwrap();
+        lags.push(simulation.get_model().get_height().0 - status.head.height.0);
+    }
+    assert!(lags[24..].iter().all(|lag| *lag <= 5), "the lags in blocks are {lags:?}");
+    assert!(simulation.get_status(observer).unwrap().is_current);
+}
+
 /// The filter models the relay threads at the only link between two halves, which handle
 /// `messages_per_s` and drop those that would wait for 1 s. The classes of messages that have a backlog
 /// share that rate by their weights in the relay's queue. The filter omits the probes of the routes.

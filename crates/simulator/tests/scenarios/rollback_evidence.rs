@@ -323,7 +323,10 @@ fn install_snapshot_after_rollback(delay: Duration) -> Result<Simulation, Violat
         let has_certificate = matches!(
             packet.content,
             Content::Consensus(_)
-                | Content::Sync(Message::Response { response: Response::Blocks(_), .. })
+                | Content::Sync(Message::Response {
+                    response: Response::Blocks(_) | Response::BlockRange(_),
+                    ..
+                })
         );
         drop_if(packet.sender == OBSERVER && has_certificate)
     });

@@ -200,7 +200,7 @@ fn an_outdated_node_learns_the_version_after_a_restart_and_from_a_snapshot() -> 
             Content::Consensus(
                 handoff_engine::Message::Blocks(_) | handoff_engine::Message::Committed(_)
             ) | Content::Sync(handoff_sync::Message::Response {
-                response: handoff_sync::Response::Blocks(_),
+                response: handoff_sync::Response::Blocks(_) | handoff_sync::Response::BlockRange(_),
                 ..
             })
         );

@@ -65,6 +65,19 @@ pub struct Recovered {
     pub resume_floor: ResumeFloor,
 }
 
+/// Consecutive blocks, and the proof that commits the last.
+type Page<T> = (Vec<T>, CommitProof);
+
+/// Counts the first blocks that have `max_bytes` together, or else one.
+fn count_fitting_blocks(locations: &[Location], max_bytes: usize) -> usize {
+    let mut byte_count = 0;
+    let is_fitting = |location: &&Location| {
+        byte_count += location.encoded_length as usize;
+        byte_count <= max_bytes
+    };
+    locations.iter().take_while(is_fitting).count().max(1)
+}
+
 #[derive(Clone)]
 pub struct Journal(Arc<Shared>);
 
@@ -76,6 +89,8 @@ struct Shared {
     write_sequence: AtomicU64,
     /// Only flushed commits, and never locked during I/O.
     committed: RwLock<BTreeMap<Height, Location>>,
+    /// Pruning keeps the blocks from this height on.
+    pinned_height: AtomicU64,
 }
 
 struct Writer {
@@ -128,9 +143,9 @@ impl Journal {
         let recovered = state.get_recovered();
         let committed = RwLock::new(state.take_committed().collect());
         let writer = Mutex::new(Writer { segment, state, padding: PaddingPolicy::new(&volume) });
-        let write_sequence = AtomicU64::new(0);
-        let journal = Self(Arc::new(Shared { volume, writer, bounds, write_sequence, committed }));
-        Ok((journal, recovered))
+        let (write_sequence, pinned_height) = (AtomicU64::new(0), AtomicU64::new(u64::MAX));
+        let shared = Shared { volume, writer, bounds, write_sequence, committed, pinned_height };
+        Ok((Self(Arc::new(shared)), recovered))
     }
 
     /// Buffers `record` in memory until the next [`Journal::flush`] or [`Journal::sync`].
@@ -235,7 +250,41 @@ impl Journal {
         max_bytes: usize,
     ) -> Result<Option<CommittedBlocks>, StorageError> {
         let locations = self.select_locations(from, max_bytes);
-        match self.read_locations(&locations, max_bytes.max(SPLIT_PAGE_BYTES)) {
+        let block_count = count_fitting_blocks(&locations, max_bytes.max(SPLIT_PAGE_BYTES));
+        let page = self.read_page(from, &locations, block_count, SegmentReader::read_block)?;
+        Ok(page.map(|(blocks, proof)| CommittedBlocks { blocks, proof }))
+    }
+
+    /// Like [`Journal::read_committed`], but it returns the blocks as they are stored, for
+    /// [`Journal::decode_block`]. The page ends at any block, after `max_count` of them or `max_bytes`
+    /// without compression. It has at least one.
+    pub fn read_encoded(
+        &self,
+        from: Height,
+        (max_count, max_bytes): (usize, usize),
+    ) -> Result<Option<Page<Vec<u8>>>, StorageError> {
+        let mut locations = self.select_locations(from, max_bytes);
+        let block_count = count_fitting_blocks(&locations, max_bytes).min(max_count.max(1));
+        let mut commits =
+            locations.iter().zip(1..).filter(|(location, _)| location.commit_offset.is_some());
+        let end = commits.find(|(_, end)| *end >= block_count).map_or(0, |(_, end)| end);
+        locations.truncate(end);
+        self.read_page(from, &locations, block_count, SegmentReader::read_body)
+    }
+
+    /// Decodes an untrusted block of [`Journal::read_encoded`]. Its payload keeps the compressed form.
+    pub fn decode_block(bytes: &[u8]) -> Option<Block> {
+        record::decode_block(bytes)
+    }
+
+    fn read_page<T>(
+        &self,
+        from: Height,
+        locations: &[Location],
+        block_count: usize,
+        read_block: impl Fn(&SegmentReader, u32) -> Result<T, StorageError>,
+    ) -> Result<Option<Page<T>>, StorageError> {
+        match self.read_locations(locations, block_count, read_block) {
             // Pruning removed the segment after the selection.
             Err(error) if error.is_not_found() && !self.0.committed.read().contains_key(&from) => {
                 Ok(None)
@@ -265,20 +314,21 @@ impl Journal {
         locations
     }
 
-    fn read_locations(
+    /// Reads the first `block_count` blocks, and the headers of the others.
+    fn read_locations<T>(
         &self,
         locations: &[Location],
-        max_bytes: usize,
-    ) -> Result<Option<CommittedBlocks>, StorageError> {
-        let (mut blocks, mut descendants, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        block_count: usize,
+        read_block: impl Fn(&SegmentReader, u32) -> Result<T, StorageError>,
+    ) -> Result<Option<Page<T>>, StorageError> {
+        let (mut blocks, mut descendants) = (Vec::new(), Vec::new());
         let mut segments =
             locations.chunk_by(|left, right| left.block.segment == right.block.segment).peekable();
         while let Some(locations) = segments.next() {
             let reader = SegmentReader::open(&self.0.volume, locations[0].block.segment)?;
             for location in locations {
-                byte_count += location.encoded_length as usize;
-                if byte_count <= max_bytes || blocks.is_empty() {
-                    blocks.push(reader.read_block(location.block.offset)?);
+                if blocks.len() < block_count {
+                    blocks.push(read_block(&reader, location.block.offset)?);
                 } else {
                     descendants.push(reader.read_block_header(location.block.offset)?);
                 }
@@ -287,14 +337,21 @@ impl Journal {
             if let (Some(offset), None) = (commit_offset, segments.peek()) {
                 let mut proof = reader.read_proof(offset.get())?;
                 proof.descendants.splice(..0, descendants);
-                return Ok(Some(CommittedBlocks { blocks, proof }));
+                return Ok(Some((blocks, proof)));
             }
         }
         Ok(None)
     }
 
-    /// Removes the oldest segments, as long as they hold no committed block at or above `height`.
+    /// Makes pruning keep the blocks from `height` on, until the next call or a restart.
+    pub fn pin_blocks(&self, height: Option<Height>) {
+        self.0.pinned_height.store(height.map_or(u64::MAX, |height| height.0), Ordering::Relaxed);
+    }
+
+    /// Removes the oldest segments, as long as they hold no committed block at or above `height`, and
+    /// no pinned one.
     pub fn prune_below(&self, height: Height) -> Result<(), StorageError> {
+        let height = height.min(Height(self.0.pinned_height.load(Ordering::Relaxed)));
         // The writer creates the next segment only after it has published the commits of the last.
         let mut segments = segment::list_segments(&self.0.volume)?;
         let Some(newest) = segments.pop() else { return Ok(()) };

@@ -1,7 +1,8 @@
 //! The body of a record's frame.
 //!
 //! A body is the record's canonical encoding, except for a block whose payload traveled compressed:
-//! `COMPRESSED_BLOCK_TAG ‖ header ‖ zstd frames`. The journal compresses nothing itself.
+//! `COMPRESSED_BLOCK_TAG ‖ header ‖ zstd frames`. The journal compresses nothing itself. Peers receive a
+//! block's body as it is stored, so both forms are also a part of the wire format.
 
 use borsh::BorshDeserialize;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
@@ -25,12 +26,30 @@ pub fn encode_record(record: &JournalRecord, body: &mut Vec<u8>) {
 }
 
 pub fn decode_record(body: &[u8]) -> Option<JournalRecord> {
-    let Some(mut bytes) = body.strip_prefix(&[COMPRESSED_BLOCK_TAG]) else {
-        return decode(body).ok();
-    };
+    match body.strip_prefix(&[COMPRESSED_BLOCK_TAG]) {
+        Some(bytes) => decompress_block(bytes).map(|(block, _)| JournalRecord::Block(block)),
+        None => decode(body).ok(),
+    }
+}
+
+/// Returns `None` unless `body` is a block. The payload keeps its frames.
+pub fn decode_block(body: &[u8]) -> Option<Block> {
+    match body.split_first()? {
+        (&BLOCK_TAG, bytes) => decode(bytes).ok(),
+        (&COMPRESSED_BLOCK_TAG, bytes) => {
+            let (block, frames) = decompress_block(bytes)?;
+            block.payload.attach_compressed(frames);
+            Some(block)
+        }
+        _ => None,
+    }
+}
+
+/// Also returns the frames, which follow the header in `bytes`.
+fn decompress_block(mut bytes: &[u8]) -> Option<(Block, &[u8])> {
     let header = Header::deserialize(&mut bytes).ok()?;
     let payload = decode(&decompress_frames(bytes)?).ok()?;
-    Some(JournalRecord::Block(Block { header, payload }))
+    Some((Block { header, payload }, bytes))
 }
 
 /// Allocates the size that the first frame states. Only a payload without that size, or with several

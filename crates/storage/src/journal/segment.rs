@@ -273,7 +273,7 @@ impl SegmentReader {
         decode_record(body).ok_or_else(|| self.file.report_corruption(offset.into()))
     }
 
-    fn read_body(&self, offset: u32) -> Result<Vec<u8>, StorageError> {
+    pub fn read_body(&self, offset: u32) -> Result<Vec<u8>, StorageError> {
         self.file.read_frame(offset.into(), self.header.get_seed(offset))
     }
 

@@ -24,7 +24,10 @@ use sources::Sources;
 /// A shorter gap takes backfill about a second.
 pub const MIN_RESTORED_LENGTH: u64 = SUBTREE_LENGTH;
 /// Each takes about 14 MB of memory until it is stored.
-const MAX_PART_COUNT: usize = 8;
+const MAX_PART_COUNT: u64 = 8;
+/// Two parts overlap the transfer with the write. A gap gets a further one for this many entries, so the
+/// gap of a short outage takes little memory.
+const ENTRIES_PER_FURTHER_PART: u64 = 32 * SUBTREE_LENGTH;
 /// Backfill takes a part of larger entries, since it stores each page at once.
 const MAX_PART_BYTES: usize = 32 << 20;
 /// A thread decodes and verifies about a million entries a second, and the network thread decrypts
@@ -205,7 +208,9 @@ impl Restore {
         let start = self.next_position;
         let end = (start + 1).next_multiple_of(SUBTREE_LENGTH).min(self.gap.positions.end);
         let part_count = self.parts.len() + self.writers.count_pending();
-        if self.unrequested.is_empty() && start < end && part_count < MAX_PART_COUNT {
+        let gap_length = self.gap.positions.end - self.gap.positions.start;
+        let max_part_count = MAX_PART_COUNT.min(2 + gap_length / ENTRIES_PER_FURTHER_PART);
+        if self.unrequested.is_empty() && start < end && part_count < max_part_count as usize {
             self.parts.insert(
                 start,
                 Part { end, missing_count: end - start, received_bytes: 0, pages: Vec::new() },

@@ -44,7 +44,8 @@ fn the_page_after_a_long_one_is_fetched_during_its_execution_and_again_if_it_is_
         cluster.publish_blocks();
         let mut page_count = 0;
         cluster.fault = Box::new(move |_, response| {
-            page_count += u32::from(matches!(response, Response::Blocks(_)));
+            page_count +=
+                u32::from(matches!(response, Response::Blocks(_) | Response::BlockRange(_)));
             (!is_lost || page_count != 2).then_some(response)
         });
         cluster.run_until(timeout_ms, Cluster::is_client_current);

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod backfill;
+mod block_ranges;
 mod catch_up;
 mod cluster;
 mod differences;

@@ -99,6 +99,12 @@ fn server_responds_to_exactly_the_mutated_requests_that_decode() {
             Request::LogPage { from: Position(number), size: 80, is_exact: number == 1 },
             Request::LogPage { from: Position(0), size: number, is_exact: false },
             Request::LogRange { from: Position(0), end: number, size: 80 },
+            Request::BlockRange {
+                from: height,
+                count: number as u32,
+                max_bytes: 4096,
+                generation_number: 0,
+            },
         ]);
     }
     for request in requests {
@@ -156,4 +162,24 @@ fn only_a_near_peer_with_a_private_address_is_served_at_four_times_the_rate() {
     assert!((70..100).contains(&count_chunks(true, 10)));
     assert!((70..100).contains(&count_chunks(false, 0)));
     assert!((220..300).contains(&count_chunks(true, 0)));
+}
+
+#[test]
+fn a_loaded_proposer_serves_one_part_of_the_rate_for_each_validator() {
+    let [normal_count, loaded_count] = [false, true].map(|is_loaded_proposer| {
+        let mut cluster = Cluster::new(1, 10);
+        cluster.commit_transfers(2000);
+        cluster.publish_blocks();
+        cluster.nodes[0].synchronizer.set_load(is_loaded_proposer, false);
+        let request =
+            Request::BlockRange { from: Height(1), count: 1, max_bytes: 0, generation_number: 0 };
+        let (sender, bytes) =
+            (cluster.identities[1], Message::Request { id: 1, request }.to_bytes());
+        let responses = (0..100).map(|_| deliver_bytes(&mut cluster, sender, &bytes));
+        let has_blocks = |message: &_| {
+            matches!(message, Some(Message::Response { response: Response::BlockRange(_), .. }))
+        };
+        responses.filter(has_blocks).count()
+    });
+    assert!((1..=normal_count / 3).contains(&loaded_count), "{loaded_count} of {normal_count}");
 }

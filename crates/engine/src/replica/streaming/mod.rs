@@ -12,7 +12,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_types::{CommittedBlocks, Peer, PublicKey, ValidatorSet};
+use handoff_consensus::OrderingCore;
+use handoff_types::{CommittedBlocks, Height, Peer, PublicKey, ValidatorSet};
 
 use super::Replica;
 use super::execution::Origin;
@@ -25,6 +26,9 @@ use upstreams::{ChainProgress, Upstreams};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 const SUBSCRIPTION_DURATION: Duration = Duration::from_millis(1500);
+/// A node that is closing a gap keeps an upstream that delivers for this long. Each replacement costs a
+/// further gap or a second copy of the stream.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Role {
@@ -53,9 +57,34 @@ pub(super) struct BlockStreams {
     pub subscribers: Subscribers,
     pub upstreams: Upstreams,
     pub feed: Feed,
+    /// When the newest commit certificate last came with a page that follows a gap.
+    early_page_at: Option<Duration>,
+    /// The height of such a page that the block tree could not take. The stream would only compete
+    /// with the synchronizer until the head is there.
+    distant_height: Height,
 }
 
 impl BlockStreams {
+    /// `page` follows a gap, and `core` has handled its certificate.
+    pub fn record_early_page(
+        &mut self,
+        page: &CommittedBlocks,
+        core: &OrderingCore,
+        now: Duration,
+    ) {
+        let commit = core.get_certificates().commit.as_ref().map(|commit| commit.get_target());
+        if let Some(header) =
+            page.proof.descendants.last().or(page.blocks.last().map(|block| &block.header))
+            && commit.is_some_and(|commit| commit.block_hash == header.compute_hash())
+            && self.upstreams.get_primary().is_some()
+        {
+            self.early_page_at = Some(now);
+            if !core.is_within_reach(header.height) {
+                self.distant_height = header.height;
+            }
+        }
+    }
+
     /// Whether this node has one subscription only because it may lack the bandwidth for more.
     pub fn may_link_be_full(&self) -> bool {
         self.upstreams.lacks_backup() || self.feed.has_source()
@@ -129,7 +158,8 @@ impl Replica {
         let gets_proposals =
             is_member(validators) || state.get_next_validators().is_some_and(is_member);
         let is_loaded = self.is_streaming_costly(now);
-        if gets_proposals && (is_loaded || is_member(state.get_validators())) {
+        let is_distant = self.chain.get_head().height < self.streams.distant_height;
+        if is_distant || (gets_proposals && (is_loaded || is_member(state.get_validators()))) {
             return self.streams.upstreams.remove_all(host);
         }
         let commit = &self.epochs.current.consensus.get_core().get_certificates().commit;
@@ -140,11 +170,15 @@ impl Replica {
                 .zip(index)
                 .is_some_and(|(commit, index)| commit.quorum.votes.signers.contains(index))
         };
+        let (timeout, last_commit_at) =
+            (self.get_base_timeout(), self.progress.last_live_commit_at.unwrap_or_default());
+        let is_closing_gap = self.streams.early_page_at.is_some_and(|at| now < at + timeout)
+            && now >= last_commit_at + timeout;
         let progress = ChainProgress {
             chain_time_ms: self.chain.get_head().timestamp_ms,
-            last_commit_at: self.progress.last_live_commit_at.unwrap_or_default(),
-            max_delay: self.get_base_timeout(),
-            is_current: self.status.is_current(),
+            last_commit_at,
+            max_delay: if is_closing_gap { timeout.max(CATCH_UP_TIMEOUT) } else { timeout },
+            is_current: self.status.is_current() && !is_closing_gap,
             is_loaded,
             has_just_voted: &has_just_voted,
         };

@@ -135,8 +135,9 @@ impl Upstreams {
             self.lag.measure_growth(progress.chain_time_ms, now);
         }
         let delay = IMPROVEMENT_BACKOFF.get_delay(self.failed_improvement_count);
-        // After a failure of all, a single sample keeps near Byzantine peers from holding this node.
-        let sample_count = if have_all_failed { 1 } else { SAMPLE_COUNT };
+        // After a failure of all, the first sample that is not busy keeps near Byzantine peers from
+        // holding this node.
+        let sample_count = if have_all_failed && busy_peers.is_empty() { 1 } else { SAMPLE_COUNT };
         for index in 0..=usize::from(needs_backup) {
             let current = self.upstreams.get(index);
             if current
@@ -161,7 +162,10 @@ impl Upstreams {
                 (0..sample_count).filter_map(|_| sample_peer(validators, randomness, host));
             let nearest = samples.filter(is_candidate).min_by_key(|peer| {
                 let penalty = MIN_IMPROVEMENT * u32::from(!(progress.has_just_voted)(peer));
-                (self.former_upstreams.has_identity(peer), rank_peer(peer, penalty))
+                match have_all_failed {
+                    true => (false, (busy_peers.contains(peer), None)),
+                    false => (self.former_upstreams.has_identity(peer), rank_peer(peer, penalty)),
+                }
             });
             let Some(identity) = nearest else { continue };
             let upstream = Upstream {
@@ -204,7 +208,7 @@ impl Upstreams {
         if is_lagging && silence < progress.max_delay / 2 {
             self.no_backup_until = now + FAILURE_MEMORY;
         }
-        for (index, upstream) in std::mem::take(&mut self.upstreams).into_iter().enumerate() {
+        for upstream in std::mem::take(&mut self.upstreams) {
             let delay_ms = progress.chain_time_ms.saturating_sub(upstream.chain_time_ms);
             let delay = silence.max(Duration::from_millis(delay_ms));
             if !is_lagging && delay < progress.max_delay && host.is_connected(&upstream.identity) {
@@ -213,9 +217,8 @@ impl Upstreams {
             }
             self.former_upstreams.add_source(upstream.identity, now);
             self.failed_improvement_count += u32::from(upstream.is_improvement);
-            if get_role(index) == Role::Backup {
-                Message::Unsubscribe.send(&[upstream.identity], host);
-            }
+            // A node that is behind replaces every upstream, and their copies would fill its link.
+            Message::Unsubscribe.send(&[upstream.identity], host);
         }
         self.upstreams.is_empty()
     }
