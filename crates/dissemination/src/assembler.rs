@@ -21,8 +21,9 @@ const EARLY_SHARD_LIFETIME: Duration = Duration::from_secs(1);
 const MIN_ACCOUNTED_BYTES: usize = 4 << 10;
 /// A relay keeps a parity shard this long. A later recipient fetches the block.
 const DEFERRED_SHARD_LIFETIME: Duration = Duration::from_secs(2);
-/// Parity is requested after this fraction of the payload's transfer time, and once more after as long
-/// again. A relay's copies take a quarter of that time at 1 Gbit/s, and a fetch waits for all of it.
+/// Parity is requested after this fraction of the payload's transfer time without a shard, and once more
+/// after as long again. A relay's copies take a quarter of that time at 1 Gbit/s, and a fetch waits for
+/// all of it.
 const REQUEST_DELAY_DIVISOR: u32 = 3;
 
 pub enum Event {
@@ -53,7 +54,7 @@ struct Assembly {
     roles: Roles,
     /// The shards of the deferred duties that have arrived.
     deferred_shards: Vec<Shard>,
-    /// When the parity shards that may be requested began to suffice, or were first requested.
+    /// The time of the last shard or request, once the parity shards that may be requested suffice.
     waiting_since: Option<Duration>,
     has_requested_parity: bool,
     started_at: Duration,
@@ -135,7 +136,7 @@ impl Assembly {
         self.progress_at = now;
         self.roles.parity_sources.retain(|(other, _)| *other != shard.index);
         if shards.len() + self.roles.parity_sources.len() >= self.layout.data_count {
-            self.waiting_since.get_or_insert(now);
+            self.waiting_since = Some(now);
         }
         let complete = self.shards.take_if(|shards| shards.len() >= self.layout.data_count);
         if let Some(bytes) = complete.and_then(|shards| self.layout.decode_shards(shards)) {

@@ -154,3 +154,17 @@ fn a_request_is_served_once_and_only_for_a_recipient_of_the_plan() {
     assembler.serve_request(&expired, &BLOCK_HASH, 8);
     assert!(assembler.pop_event().is_none());
 }
+
+#[test]
+fn a_node_on_a_slow_link_requests_nothing_while_its_shards_arrive() {
+    let localities = build_localities(&[30]);
+    let mut network = Network::new(PAYLOAD_BYTES, &localities, &[]);
+    let assembler = network.assemblers.get_mut(&localities[0][20]).expect("the node is running");
+    for ((_, shard), index) in network.packets.drain(..DATA_SHARD_COUNT).zip(1..) {
+        let now = index * compute_transfer_time(PAYLOAD_BYTES) / 4;
+        assembler.request_overdue_parity(now);
+        assert!(assembler.pop_event().is_none(), "before shard {index}");
+        assembler.add_shard(LEADER, shard, now);
+    }
+    assert!(matches!(assembler.pop_event(), Some(Event::PayloadAvailable { .. })));
+}
