@@ -121,8 +121,21 @@ impl Consensus {
         }
         let Some(role) = self.find_takeover_role(get_round_trip) else { return };
         let policy = self.get_policy(get_round_trip);
-        let (hold_end, can_take_over) = (policy.get_hold_end(now), policy.can_take_over());
-        if !self.outbox.poll_deadline(policy.get_takeover_time(role), now) {
+        let second_standby = self.leadership.iter_usable_standbys().nth(1);
+        let second_round_trip =
+            second_standby.filter(|index| !self.outbox.is_own(*index)).and_then(get_round_trip);
+        let postpone_block = |block_at| {
+            second_round_trip.map_or(block_at, |round_trip| {
+                policy.postpone_contested_block(role, block_at, round_trip)
+            })
+        };
+        let (hold_end, can_take_over) =
+            (postpone_block(policy.get_hold_end(now)), policy.can_take_over());
+        let mut takeover_at = policy.get_takeover_time(role);
+        if matches!(role, Role::Standby { rank: 0, .. }) && now >= takeover_at {
+            takeover_at = postpone_block(now);
+        }
+        if !self.outbox.poll_deadline(takeover_at, now) {
             return;
         }
         let claim = match role {

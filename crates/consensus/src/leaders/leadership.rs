@@ -169,13 +169,17 @@ impl Leadership {
         (self.leader, self.successor) = (Some(standby), None);
     }
 
+    /// Yields the standbys that may still take over, in their order.
+    pub fn iter_usable_standbys(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.standbys.iter().copied().filter(|standby| {
+            self.leader.is_some_and(|leader| leader != *standby)
+                && !self.takeovers.spent_standbys.contains(standby)
+        })
+    }
+
     /// Returns how many standbys take over before `index`, if it is one that may.
     pub fn find_standby_rank(&self, index: ValidatorIndex) -> Option<usize> {
-        let is_usable = |standby: &&ValidatorIndex| {
-            self.leader.is_some_and(|leader| leader != **standby)
-                && !self.takeovers.spent_standbys.contains(standby)
-        };
-        self.standbys.iter().filter(is_usable).position(|standby| *standby == index)
+        self.iter_usable_standbys().position(|standby| standby == index)
     }
 
     pub fn spend_standby(&mut self, standby: ValidatorIndex) {

@@ -13,6 +13,7 @@
 //! | 3/4 | The leader holds its block back |
 //! | 1 | The first standby claims the term |
 //! | 2 | Without a claim, the leader proposes and the voters vote after all |
+//! | 2, and a round trip | A leader or a first standby that has missed its time waits for the next row's claim |
 //! | 5/2, and a round trip | The second standby claims the term |
 //! | 5/2, a round trip to a quorum and a stage timeout | Voters complain |
 
@@ -124,17 +125,22 @@ impl Policy<'_> {
         self.condition.own_delay * 3 / 2
     }
 
+    /// Returns the time from which the takeover margins count, and the first standby's margin.
+    fn get_takeover_origin(self) -> (Duration, Duration) {
+        // Neither a resignation nor a closed connection is followed by a proposal.
+        if self.monitor.expected_gap == ExpectedGap::Resigned
+            || matches!(self.leader_link, LeaderLink::Disconnected)
+        {
+            return (self.monitor.last_message_at, Duration::ZERO);
+        }
+        (self.get_proposal_deadline(), self.get_takeover_margin())
+    }
+
     /// Returns when `role` gives up on the leader's next proposal.
     pub fn get_takeover_time(self, role: Role) -> Duration {
         let (monitor, condition) = (self.monitor, self.condition);
-        let (mut due_at, margin) = (self.get_proposal_deadline(), self.get_takeover_margin());
-        let mut first_margin = margin;
-        // Neither a resignation nor a closed connection is followed by a proposal.
-        if monitor.expected_gap == ExpectedGap::Resigned
-            || matches!(self.leader_link, LeaderLink::Disconnected)
-        {
-            (due_at, first_margin) = (monitor.last_message_at, Duration::ZERO);
-        }
+        let ((due_at, first_margin), margin) =
+            (self.get_takeover_origin(), self.get_takeover_margin());
         let read_time = self.get_read_time();
         match role {
             // A standby resends a block that the leader stopped sending, and its claim follows that.
@@ -160,10 +166,40 @@ impl Policy<'_> {
             .max(now + self.get_read_time().max(margin / 2))
     }
 
-    /// Returns until when a voter withholds its vote for the last proposal, if that was late enough to
-    /// have crossed a standby's claim. The next proposal ends the wait too.
+    /// Postpones a block of the leader or the first standby that is due at `block_at`, if it could cross
+    /// the claim of the second standby at `round_trip`. A leader that has resigned always awaits that claim.
+    pub fn postpone_contested_block(
+        self,
+        role: Role,
+        block_at: Duration,
+        round_trip: Duration,
+    ) -> Duration {
+        let ((due_at, _), margin) = (self.get_takeover_origin(), self.get_takeover_margin());
+        let has_resigned =
+            matches!(role, Role::Leader) && self.monitor.expected_gap == ExpectedGap::Resigned;
+        if block_at <= due_at + 2 * margin + round_trip && !has_resigned {
+            return block_at;
+        }
+        let claim_delay = 3 * margin + 2 * round_trip + self.condition.get_load_allowance();
+        // If the second standby has failed too, the block must precede the voters' complaints.
+        let max_delay = 2 * margin + self.get_silence_timeout();
+        block_at.max(due_at + claim_delay.min(max_delay))
+    }
+
+    /// Returns how long voters wait for a silent leader beyond the time of its standbys.
+    fn get_silence_timeout(self) -> Duration {
+        (self.condition.commit_round_trip + self.condition.get_stage_timeout())
+            * self.get_complaint_factor()
+    }
+
+    /// Returns until when a voter withholds its vote for the last proposal, if that may have
+    /// crossed a standby's claim. The next proposal ends the wait too.
     pub fn find_vote_hold_end(self) -> Option<Duration> {
         let (lateness, margin) = (self.monitor.last_lateness, self.get_takeover_margin());
+        // A claim follows a resignation, and may replace that block. Otherwise its vote covers both.
+        if self.monitor.expected_gap == ExpectedGap::Resigned {
+            return Some(self.get_hold_end(self.monitor.last_message_at));
+        }
         let remaining_time = (2 * margin).checked_sub(lateness)?;
         // An overloaded voter may be the cause of the lateness, and would get a claim too late as well.
         (lateness > margin / 2 && self.condition.own_delay <= margin / 2)
@@ -187,11 +223,9 @@ impl Policy<'_> {
         let is_absent = observed.has_declined_term
             || (matches!(self.leader_link, LeaderLink::Disconnected)
                 && !observed.has_connected_standby);
-        let silence_timeout =
-            (condition.commit_round_trip + condition.get_stage_timeout()) * factor;
         let standby_timeout =
             self.get_takeover_margin() * 5 / 2 * observed.has_connected_standby.into();
-        let silent_at = self.get_proposal_deadline() + standby_timeout + silence_timeout;
+        let silent_at = self.get_proposal_deadline() + standby_timeout + self.get_silence_timeout();
         let split_timeout = 2 * condition.get_voting_round_trip() + condition.get_stage_timeout();
         let is_pace_slow =
             !monitor.awaits_leader() && monitor.total_lateness > 4 * get_pace_margin(condition);

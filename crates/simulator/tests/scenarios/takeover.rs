@@ -134,15 +134,9 @@ fn false_abstentions_shorten_one_term() -> Outcome {
     Ok(())
 }
 
-/// The votes are not split. Only the last check, of the latency, fails: see `docs/known-issues.md`.
-#[test]
-#[should_panic(expected = "expected every response within 1s, found 0 unresolved")]
-fn a_leader_that_stalls_in_a_handoff_does_not_split_the_votes_with_its_standby() {
-    check_stalling_leader().unwrap();
-}
-
 /// The quorum needs every running validator, so one vote for the wrong branch costs a view change.
-fn check_stalling_leader() -> Outcome {
+#[test]
+fn a_leader_that_stalls_in_a_handoff_does_not_split_the_votes_with_its_standby() -> Outcome {
     let (mut simulation, routing) = start_until_stage(3, Stage::Frozen)?;
     let roles = routing.iter_aggregators().filter_map(|index| simulation.find_node(index));
     let roles = Vec::from_iter(roles.chain(list_leaders(&simulation, &routing, 2)));
@@ -160,7 +154,11 @@ fn check_stalling_leader() -> Outcome {
     let (takeover_count, timeout_count) = count_changes(&simulation, nodes[0]);
     assert!(takeover_count > initial_counts.0 && get_phase(&simulation).0 == 1);
     assert_eq!(timeout_count, initial_counts.1);
-    simulation.finish_probes(SECOND).map(drop)
+    simulation.finish_probes(SECOND)?;
+    // A status can be older than the last stall's timeout.
+    simulation.run_for(SECOND)?;
+    assert_eq!(count_changes(&simulation, nodes[0]).1, initial_counts.1);
+    Ok(())
 }
 
 /// Slows down the leader, or every node, and returns the takeovers and the timeouts of 8 s.

@@ -94,6 +94,37 @@ fn a_voter_withholds_its_vote_for_a_proposal_that_may_have_crossed_a_claim() {
 }
 
 #[test]
+fn a_voter_withholds_its_vote_for_a_resignation() {
+    let events = [(0, Proposal(25)), (25, Proposal(0))];
+    let hold_end = apply_policy(&events, |policy| policy.find_vote_hold_end());
+    assert_eq!(hold_end, Some(Duration::from_millis(145)));
+}
+
+/// The second standby claims 25 + 150 + 20 ms after a proposal arrives, or 170 ms after a resignation.
+#[test]
+fn a_block_that_could_cross_the_claim_of_the_second_standby_waits_for_it() {
+    let standby = Role::Standby { rank: 0, round_trip: Duration::ZERO };
+    for (max_gap_ms, role, round_trip_ms, block_ms, expected_ms) in [
+        (25, standby, 20, 85, 85),
+        (25, standby, 20, 165, 165),
+        (25, standby, 20, 166, 245),
+        (25, Role::Leader, 20, 145, 145),
+        (25, Role::Leader, 20, 166, 245),
+        (25, Role::Leader, 20, 300, 300),
+        (25, Role::Leader, 10, 166, 225),
+        // The voters complain at 275 ms.
+        (25, Role::Leader, 60, 206, 245),
+        (0, standby, 20, 0, 0),
+        (0, Role::Leader, 20, 120, 220),
+    ] {
+        let [round_trip, block_at] = [round_trip_ms, block_ms].map(Duration::from_millis);
+        let postpone = |policy: Policy| policy.postpone_contested_block(role, block_at, round_trip);
+        let actual_ms = apply_policy(&[(0, Proposal(max_gap_ms))], postpone).as_millis();
+        assert_eq!(actual_ms, expected_ms, "{role:?} at {block_at:?}, gap {max_gap_ms} ms");
+    }
+}
+
+#[test]
 fn a_voter_complains_at_the_earliest_deadline() {
     let settled = Observation { is_term_settled: true, ..Observation::default() };
     let with_standby = Observation { has_connected_standby: true, ..settled };
