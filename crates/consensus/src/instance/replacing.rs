@@ -18,7 +18,7 @@ impl Consensus {
 
     /// Records how long this leader has waited for a payload, or its streams for their verification.
     pub fn record_build_delay(&mut self, delay: Duration) {
-        self.resignation.build_delay = delay;
+        self.resignation.record_build_delay(delay);
     }
 
     /// Reports this leader's delay in `proposal`, and resigns with it if that delay is too long.
@@ -36,12 +36,24 @@ impl Consensus {
             && self.is_term_settled(now)
             && !self.leadership.takeovers.has_resigned;
         let Routing { groups, standbys, .. } = &proposal.routing;
+        let has_standby_streams =
+            now >= self.planner.standby_named_at + self.context.tuning.handover_notice;
+        let takeovers = &self.leadership.takeovers;
+        let leading_time = now.saturating_sub(takeovers.followed_at.unwrap_or_default());
+        let is_overloaded = has_standby_streams
+            && self.resignation.is_overloaded(
+                &self.condition,
+                takeovers.former_leaders.len(),
+                leading_time,
+            );
         let is_leaving = self.health[proposal.header.proposer].is_leaving
             && groups.len() > 1
-            && now >= self.planner.standby_named_at + self.context.tuning.handover_notice
+            && has_standby_streams
             && standbys.first().is_some_and(|standby| !self.health[*standby].is_leaving);
-        if can_resign && (is_leaving || self.resignation.should_resign(&self.condition)) {
-            tracing::info!(epoch = %self.context.epoch, %round, ?delay, is_leaving, "this leader resigns");
+        if can_resign
+            && (is_leaving || is_overloaded || self.resignation.should_resign(&self.condition))
+        {
+            tracing::info!(epoch = %self.context.epoch, %round, ?delay, is_leaving, is_overloaded, "this leader resigns");
             (proposal.max_gap_ms, self.leadership.takeovers.has_resigned) = (0, true);
         }
     }

@@ -6,6 +6,10 @@
 //!
 //! Pings do not show a queue that only the blocks wait in. So a leader also resigns if its certificates
 //! take ever longer, and much longer than those of the previous leader took from their blocks' arrival.
+//!
+//! Large blocks delay pings on any host, but the time to build a payload shows a host without idle time.
+//! Such a leader resigns even if the previous one was no faster, since its backlog only grows. Each
+//! takeover doubles the time for which the next leader must try, so a general overload causes few.
 
 use std::time::Duration;
 
@@ -14,13 +18,16 @@ use handoff_types::compute_transfer_time;
 use crate::condition::NetworkCondition;
 
 const SAMPLE_COUNT: usize = 8;
+/// With smaller blocks, the allowance for a leader's link is too short to hide a slow build.
+const MIN_LOADED_BLOCK_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Resignation {
     /// This node's delay at each of the last pongs, and the delay that the pong reported. Newest first.
     samples: [(Duration, Duration); SAMPLE_COUNT],
-    /// How long the payload actor took to respond to this leader's last request, or to verify a stream.
-    pub build_delay: Duration,
+    /// How long the payload actor took to respond to this leader's last requests, or to verify a stream.
+    /// Newest first.
+    build_delays: [Duration; SAMPLE_COUNT],
     /// The delay in the last proposal of another leader.
     previous_leader_delay: Duration,
     /// The times from this leader's last proposals to their certificates. Newest first.
@@ -34,11 +41,16 @@ impl Resignation {
     /// thread and link, or what its votes wait for the disk if that is longer.
     pub fn record_pong(&mut self, own_delay: Duration, peer_delay: Duration) {
         self.samples.rotate_right(1);
-        self.samples[0] = (own_delay.max(self.build_delay), peer_delay);
+        self.samples[0] = (own_delay.max(self.build_delays[0]), peer_delay);
+    }
+
+    pub fn record_build_delay(&mut self, delay: Duration) {
+        self.build_delays.rotate_right(1);
+        self.build_delays[0] = delay;
     }
 
     pub fn record_other_leader(&mut self, delay: Duration) {
-        (self.previous_leader_delay, self.build_delay) = (delay, Duration::ZERO);
+        (self.previous_leader_delay, self.build_delays) = (delay, Default::default());
     }
 
     /// `delay` is the time since this node proposed or received the certified block.
@@ -79,10 +91,36 @@ impl Resignation {
         let max_delay = condition.tuning.max_leader_delay;
         let allowance =
             2 * self.previous_leader_delay + compute_transfer_time(2 * condition.block_bytes);
-        let slow_peers = self.samples.iter().filter(|(_, peer_delay)| *peer_delay > max_delay / 2);
         (self.get_persistent_delay().saturating_sub(allowance) > max_delay
             || self.has_growing_queue(condition))
-            && 2 * slow_peers.count() < SAMPLE_COUNT
+            && !self.are_peers_slow(max_delay)
+    }
+
+    /// Whether this leader lacks the CPU time for the load. It has led for `leading_time`, after
+    /// `takeover_count` takeovers in its term.
+    ///
+    /// With idle time, a payload takes a quarter of the limit, or half of it while a backlog drains
+    /// (`journal/decisions/faults-at-the-peak.md`).
+    pub fn is_overloaded(
+        &self,
+        condition: &NetworkCondition,
+        takeover_count: usize,
+        leading_time: Duration,
+    ) -> bool {
+        let (tuning, block_bytes) = (&condition.tuning, condition.block_bytes);
+        let max_delay =
+            (tuning.max_leader_delay / 3 * 2).max(compute_transfer_time(block_bytes / 8));
+        let slow_count = self.build_delays.iter().filter(|delay| **delay > max_delay).count();
+        let trial_time = tuning.short_term_duration / 2 * ((1 << takeover_count.min(8)) / 2);
+        block_bytes >= MIN_LOADED_BLOCK_BYTES
+            && 4 * slow_count >= 3 * SAMPLE_COUNT
+            && leading_time >= trial_time
+            && !self.are_peers_slow(tuning.max_leader_delay)
+    }
+
+    fn are_peers_slow(&self, max_delay: Duration) -> bool {
+        let slow_peers = self.samples.iter().filter(|(_, peer_delay)| *peer_delay > max_delay / 2);
+        2 * slow_peers.count() >= SAMPLE_COUNT
     }
 }
 
@@ -108,7 +146,7 @@ mod tests {
         ] {
             let mut resignation = Resignation::default();
             resignation.record_other_leader(Duration::from_millis(previous_ms));
-            resignation.build_delay = Duration::from_millis(build_ms);
+            resignation.record_build_delay(Duration::from_millis(build_ms));
             for (own_ms, peer_ms) in own_ms.into_iter().zip(peer_ms) {
                 resignation
                     .record_pong(Duration::from_millis(own_ms), Duration::from_millis(peer_ms));
@@ -117,6 +155,39 @@ mod tests {
             assert_eq!(
                 actual, expected,
                 "{own_ms:?} and {build_ms} ms after {previous_ms} ms, beside {peer_ms:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_loaded_leader_is_overloaded_if_most_builds_are_slow_and_it_has_tried_for_long_enough() {
+        let tuning = TuningProfile::new(&Parameters::default(), 4, false);
+        for (block_kib, builds_ms, peer_ms, takeover_count, leading_ms, expected) in [
+            (1024, [21, 5, 21, 21, 5, 21, 21, 21], 0, 0, 0, true),
+            (1024, [90, 5, 90, 90, 5, 90, 90, 5], 0, 0, 0, false),
+            (1024, [20; 8], 0, 0, 0, false),
+            (2048, [32; 8], 0, 0, 0, false),
+            (2048, [33; 8], 0, 0, 0, true),
+            (127, [90; 8], 0, 0, 0, false),
+            (1024, [90; 8], 16, 0, 0, false),
+            (1024, [90; 8], 0, 1, 999, false),
+            (1024, [90; 8], 0, 1, 1000, true),
+            (1024, [90; 8], 0, 3, 3999, false),
+            (1024, [90; 8], 0, 3, 4000, true),
+        ] {
+            let (mut condition, mut resignation) =
+                (NetworkCondition::new(tuning), Resignation::default());
+            condition.block_bytes = block_kib << 10;
+            resignation.record_other_leader(Duration::from_millis(90));
+            for build_ms in builds_ms {
+                resignation.record_build_delay(Duration::from_millis(build_ms));
+                resignation.record_pong(Duration::ZERO, Duration::from_millis(peer_ms));
+            }
+            let leading_time = Duration::from_millis(leading_ms);
+            assert_eq!(
+                resignation.is_overloaded(&condition, takeover_count, leading_time),
+                expected,
+                "{builds_ms:?} for {block_kib} KiB, {leading_time:?} after takeover {takeover_count}"
             );
         }
     }
