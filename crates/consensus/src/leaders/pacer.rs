@@ -3,7 +3,8 @@
 //! Pacing follows commits. The window covers four round trips to a quorum, which is about twice a
 //! commit's delay, so without network delay it is one block. When commits are late, the interval
 //! grows and the window shrinks: blocks become fewer and larger. A full window slows the leader
-//! down without stopping it, since only a new proposal can replace failed aggregators.
+//! down without stopping it, since only a new proposal can replace failed aggregators. It is full only
+//! once its oldest block is as old as the time that it covers.
 
 use std::time::Duration;
 
@@ -89,10 +90,13 @@ impl Pacer {
         let interval = compute_interval(condition, condition.block_bytes.min(payload_bytes));
         let gap = now.saturating_sub(self.last_payload_at);
         let interval = limit_interval(interval, payload_bytes, gap).max(tuning.block_interval);
-        self.window = if payload_bytes > MAX_PAYLOAD_BYTES * 2 / 3 {
+        let transfer_time = compute_transfer_time(payload_bytes.max(condition.block_bytes));
+        let span = 4 * condition.commit_round_trip + transfer_time;
+        // A burst of blocks reaches any count before the first of them is late.
+        let is_burst = undecided_age + interval < span;
+        self.window = if payload_bytes > MAX_PAYLOAD_BYTES * 2 / 3 || is_burst {
             tuning.leader_window.block_count
         } else {
-            let span = 4 * condition.commit_round_trip + compute_transfer_time(payload_bytes);
             (span.div_duration_f64(interval) as usize).saturating_add(1)
         };
         if payload_bytes > 0 {
@@ -106,8 +110,9 @@ impl Pacer {
         self.idle_at = self.busy_at.max(now + idle_gap);
         let overdue_gap = 2 * undecided_age / self.window.min(undecided_count).max(1) as u32;
         self.overdue_at = now + overdue_gap.max(condition.get_stage_timeout());
-        let allowance = 2 * condition.get_wake_delay()
-            + compute_transfer_time(payload_bytes.max(condition.block_bytes));
+        // The usual size delays each proposal alike. Half of its time is for a late payload.
+        let allowance = 2 * condition.get_wake_delay() + transfer_time
+            - compute_transfer_time(condition.block_bytes / 3);
         self.get_due_times(undecided_count)[1] - now + allowance
     }
 }
@@ -136,6 +141,23 @@ mod tests {
             }
             let is_expected = |gap_ms: &usize| gap_ms.abs_diff(expected_ms) <= 1;
             assert!(gaps_ms[10..].iter().all(is_expected), "{transfers_per_ms}: {gaps_ms:?}");
+        }
+    }
+
+    /// The figures are those of a leader in US west after a takeover at 100,000 transfers/s.
+    #[test]
+    fn the_window_delays_a_block_after_a_burst_only_if_a_commit_is_late() {
+        let mut condition =
+            NetworkCondition::new(TuningProfile::new(&Parameters::default(), 150, false));
+        (condition.commit_round_trip, condition.block_bytes) =
+            (Duration::from_millis(110), 1200 << 10);
+        let now = Duration::from_secs(1);
+        for (undecided_age_ms, expected_ms) in [(300, (75, 175)), (520, (400, 500))] {
+            let (mut pacer, undecided_age) =
+                (Pacer::default(), Duration::from_millis(undecided_age_ms));
+            let max_gap = pacer.plan_next_block(&condition, 440_000, (9, undecided_age), now);
+            let [busy_at, _] = pacer.get_due_times(9);
+            assert_eq!(((busy_at - now).as_millis(), max_gap.as_millis()), expected_ms);
         }
     }
 }
