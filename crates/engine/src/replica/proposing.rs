@@ -76,10 +76,11 @@ impl Replica {
             NextPayload::Unrequested => (slot.idle_at, false),
             // An empty block precedes a late payload, so that no standby takes this node for silent.
             NextPayload::Requested { at } => {
-                // The gap that the last proposal announced includes this transfer time.
+                // The gap that the last proposal announced includes this transfer time, which an empty
+                // block does not need. That block costs every node its packets and pairings.
                 let block_bytes = self.epochs.current.consensus.get_block_bytes();
-                let margin = tuning.takeover_margin + compute_transfer_time(block_bytes);
-                (at.max(slot.busy_at) + margin / 4, false)
+                let delay = tuning.takeover_margin / 4 + compute_transfer_time(block_bytes) / 2;
+                (at.max(slot.busy_at) + delay, false)
             }
             // That block has taken only the payload's round, and not its turn.
             NextPayload::Built(_) if self.payloads.is_payload_late => {
@@ -285,13 +286,15 @@ fn group_recipients(
     host: &dyn Host,
 ) -> (Vec<Vec<PublicKey>>, Option<usize>) {
     let (validators, now) = (live.state.get_validators(), host.get_time().monotonic);
-    let aggregators: Vec<_> = routing.iter_aggregators().collect();
+    // The first standby receives and verifies all streams, which takes as much time as relaying.
+    let busy_voters =
+        Vec::from_iter(routing.iter_aggregators().chain(routing.standbys.first().copied()));
     let voters =
         validators.iter_identities().zip(0..).filter(|(_, index)| *index != header.proposer);
     let voters = voters.map(|(peer, index)| {
         let is_active = live.consensus.is_active(index, now)
             && host.may_speak_version(&peer, live.state.get_active_version());
-        (peer, is_active && !aggregators.contains(&index))
+        (peer, is_active && !busy_voters.contains(&index))
     });
     let mut groups = BTreeMap::<_, (Duration, Vec<_>)>::new();
     for (peer, can_relay) in
