@@ -79,6 +79,12 @@ impl ProposedBlocks {
         &mut self,
         Batch { barriers, transactions, .. }: &mut Batch<VerifiedTransaction>,
     ) {
+        // Nearly every batch is new. A pass for each table shows that, and its cache misses overlap.
+        let ids = transactions.iter().map(|other| ItemId::from(other.get_id()));
+        let ids = Vec::from_iter(ids.chain(barriers.iter().copied().map(ItemId::from)));
+        if self.blocks.iter().all(|block| !ids.iter().any(|id| block.ids.contains_key(id))) {
+            return;
+        }
         let barriers = barriers.extract_if(.., |barrier| self.contains(&(*barrier).into()));
         let transactions =
             transactions.extract_if(.., |other| self.contains(&other.get_id().into()));

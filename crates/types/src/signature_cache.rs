@@ -32,6 +32,12 @@ impl SignatureCache {
         self.entries.is_empty()
     }
 
+    /// Loads the index of `digests` into the CPU cache, in one pass whose misses overlap.
+    pub fn prefetch_digests<'a>(&self, digests: impl Iterator<Item = &'a Hash>) {
+        let sets = digests.filter_map(|digest| self.sets.get(locate_digest(digest).0));
+        std::hint::black_box(sets.fold(0, |sum, [(tag, _), ..]| sum ^ tag));
+    }
+
     pub fn contains(&self, digest: &Hash, signature: &Signature) -> bool {
         let (set_index, expected_tag) = locate_digest(digest);
         self.sets.get(set_index).into_iter().flatten().any(|&(tag, index)| {

@@ -60,6 +60,7 @@ impl TransactionVerifier {
             (&payload.transactions, payload.get_digests(&self.domain.chain_id));
         let mut items: Vec<_> = transactions.iter().zip(digests).collect();
         if !items.is_empty() && !self.cache.is_empty() {
+            self.cache.prefetch_digests(digests.iter());
             items.retain(|(transaction, digest)| {
                 !self.cache.contains(digest, &transaction.signature)
             });
@@ -95,6 +96,7 @@ impl TransactionVerifier {
     ) -> Result<(), TransactionError> {
         let mut items =
             Vec::from_iter(batch.map(|hashed| (hashed.get_transaction(), &hashed.digest)));
+        self.cache.prefetch_digests(items.iter().map(|(_, digest)| *digest));
         // The key is only a part of the digest, so that the table is small.
         let mut new_items = HashMap::with_capacity_and_hasher(items.len(), Default::default());
         items.retain(|&item @ (transaction, digest)| {
@@ -106,6 +108,7 @@ impl TransactionVerifier {
                 && !new_items.insert(key, item).is_some_and(is_copy)
         });
         self.verify_in_parallel(&items)?;
+        self.cache.prefetch_digests(items.iter().map(|(_, digest)| *digest));
         let build_signature = |(transaction, digest): (&Transaction, &Hash)| {
             VerifiedSignature(*digest, transaction.signature)
         };
