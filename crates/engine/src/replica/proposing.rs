@@ -286,9 +286,10 @@ fn group_recipients(
     host: &dyn Host,
 ) -> (Vec<Vec<PublicKey>>, Option<usize>) {
     let (validators, now) = (live.state.get_validators(), host.get_time().monotonic);
-    // The first standby receives and verifies all streams, which takes as much time as relaying.
-    let busy_voters =
-        Vec::from_iter(routing.iter_aggregators().chain(routing.standbys.first().copied()));
+    // Under load, the streams take as much of the first standby's time as relaying would.
+    let is_loaded = live.consensus.get_block_bytes() > MAX_RELAYED_INLINE_BYTES;
+    let standby = routing.standbys.first().copied().filter(|_| is_loaded);
+    let busy_voters = Vec::from_iter(routing.iter_aggregators().chain(standby));
     let voters =
         validators.iter_identities().zip(0..).filter(|(_, index)| *index != header.proposer);
     let voters = voters.map(|(peer, index)| {
