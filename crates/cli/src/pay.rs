@@ -1,5 +1,6 @@
 //! `handoff pay`, which pays each row of a CSV file exactly once. [`plan`] has the argument.
 
+mod concurrency;
 mod cost;
 mod journal;
 mod payer;

@@ -17,6 +17,7 @@ use handoff_types::SigningDomain;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep};
 
+use super::concurrency::ConcurrencyLimit;
 use super::cost::Cost;
 use super::journal::Journal;
 use super::plan::Plan;
@@ -24,8 +25,6 @@ use super::reader::ChainReader;
 use crate::checkpoint_wait::RETRY_INTERVAL;
 use crate::output::print_progress;
 
-/// This concurrency sustains 10,000 payments a second at a commit latency of up to 800 ms.
-const MAX_CONCURRENT_BATCHES: usize = 8;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// The run ends after this long without a new result. It exceeds the longest period.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(90);
@@ -233,13 +232,20 @@ impl Payer {
         let Self { journal, refusals, reader, submitter, progress, .. } = self;
         let submit_rows = async {
             let (mut batches, mut tasks) = (open_rows.chunks(MAX_BATCH_SIZE), JoinSet::new());
+            let mut limit = ConcurrencyLimit::default();
             loop {
-                for batch in batches.by_ref().take(MAX_CONCURRENT_BATCHES - tasks.len()) {
-                    let submitter = submitter.clone();
-                    tasks.spawn(submitter.submit_batch(plan.clone(), batch.into(), expires_at_ms));
+                for batch in
+                    batches.by_ref().take(limit.get_batch_count().saturating_sub(tasks.len()))
+                {
+                    let (submitter, started_at) = (submitter.clone(), Instant::now());
+                    let submission =
+                        submitter.submit_batch(plan.clone(), batch.into(), expires_at_ms);
+                    tasks.spawn(async move { (submission.await, started_at.elapsed()) });
                 }
-                let Some(failures) = tasks.join_next().await else { return anyhow::Ok(()) };
-                let failures = failures??.into_iter().filter(|(_, error)| is_refusal(error));
+                let Some(result) = tasks.join_next().await else { return anyhow::Ok(()) };
+                let (failures, duration) = result?;
+                limit.record_duration(duration);
+                let failures = failures?.into_iter().filter(|(_, error)| is_refusal(error));
                 refusals.extend(failures.map(|(index, error)| (index, describe_refusal(error))));
             }
         };
