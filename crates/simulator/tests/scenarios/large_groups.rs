@@ -172,11 +172,11 @@ fn a_leader_and_its_standbys_give_up_their_roles_once_they_leave_the_set() -> Ou
     Ok(())
 }
 
-#[test]
-fn a_paused_gateway_costs_a_loaded_chain_little_although_each_origin_uses_only_one() -> Outcome {
+/// Pauses `gateway_count` gateways of each group under load.
+fn check_paused_gateways(gateway_count: usize) -> Outcome {
     let (mut simulation, routing) = start_network(3_600_000)?;
     let paused_nodes =
-        select_nodes(&simulation, &routing, |group| group.get_gateways()[..1].to_vec());
+        select_nodes(&simulation, &routing, |group| group.get_gateways()[..gateway_count].to_vec());
     let nodes = list_other_nodes(&simulation, &paused_nodes);
     let has_receipts = filter_with_state(&mut simulation, |has_receipts: &mut bool, packet| {
         *has_receipts |= matches!(packet.content, Content::Consensus(Message::StreamReceipt(_)));
@@ -193,6 +193,16 @@ fn a_paused_gateway_costs_a_loaded_chain_little_although_each_origin_uses_only_o
     (0..20).try_for_each(|_| offer_load(&mut simulation))?;
     simulation.finish_probes(MAX_HEALTHY_LATENCY + Duration::from_millis(100))?;
     Ok(())
+}
+
+#[test]
+fn a_paused_gateway_costs_a_loaded_chain_little_although_each_origin_uses_only_one() -> Outcome {
+    check_paused_gateways(1)
+}
+
+#[test]
+fn an_origin_under_load_leaves_a_second_paused_gateway_as_soon_as_the_first() -> Outcome {
+    check_paused_gateways(2)
 }
 
 /// Three other validators withhold their votes, so 9 of the 28 are faulty.
