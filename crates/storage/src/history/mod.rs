@@ -304,10 +304,23 @@ impl History {
     }
 
     pub fn get_entry(&self, position: Position) -> Result<LogEntry, ReadError> {
-        self.run_query(|reader| {
-            reader.check_verified(position.0)?;
-            reader.read_entry(position.0)
-        })
+        Ok(self.read_positions(&[position])?.remove(0))
+    }
+
+    /// Returns the entry at each of `positions`, which may be in any order. Adjacent ones share a read.
+    pub fn read_positions(&self, positions: &[Position]) -> Result<Vec<LogEntry>, ReadError> {
+        let mut entries = Vec::with_capacity(positions.len());
+        // The writer gets the lock between two batches.
+        for batch in positions.chunks(SCATTERED_BATCH_LENGTH) {
+            entries.append(&mut self.run_query(|reader| {
+                let read_entry = |position: &Position| {
+                    reader.check_verified(position.0)?;
+                    reader.read_entry(position.0)
+                };
+                batch.iter().map(read_entry).collect()
+            })?);
+        }
+        Ok(entries)
     }
 
     /// Returns the entries at the increasing `positions`. It stops after [`MAX_ENTRY_PAGE_BYTES`]

@@ -16,7 +16,7 @@ use handoff_api::{COMMIT_TIMEOUT_MS, Commit, ErrorCode, TransactionStatus};
 use handoff_chain::Refusal;
 use handoff_engine::Resolution;
 use handoff_types::limits::MAX_APPLICATION_BYTES;
-use handoff_types::{Transaction, TransactionId};
+use handoff_types::{LogEntry, Position, Transaction, TransactionId};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::http::reads::{BARRIER_TIMEOUT, SharedBarrier};
@@ -82,8 +82,8 @@ impl Api {
             submitted_at.elapsed(),
             self.node.read_replica_status(|status| status.head.timestamp_ms),
         );
-        let (mut results, mut commit_count, mut required_log_size) =
-            (Vec::with_capacity(ids.len()), 0, 0);
+        let (mut results, mut commit_count, mut known_positions) =
+            (Vec::with_capacity(ids.len()), 0, Vec::new());
         for (&id, state) in ids.iter().zip(states) {
             // The result is `None` if only the log has it. The replica forgets expired ids.
             results.push(match state {
@@ -106,7 +106,7 @@ impl Api {
                         Some(Ok(Commit::new(id, position, epoch, outcome).into()))
                     }
                     Resolution::Duplicate { position } => {
-                        required_log_size = required_log_size.max(position.next().0);
+                        known_positions.push(position);
                         None
                     }
                     Resolution::Expired => None,
@@ -129,7 +129,7 @@ impl Api {
         let unresolved = ids.iter().zip(&results).filter(|(_, result)| result.is_none());
         let unresolved_ids: Vec<_> = unresolved.map(|(id, _)| *id).collect();
         let mut outcomes =
-            self.find_outcomes(&unresolved_ids, required_log_size, &barrier).await.into_iter();
+            self.find_outcomes(&unresolved_ids, known_positions, &barrier).await.into_iter();
         let complete_result = |result: Option<_>| {
             let result = result.or_else(|| outcomes.next());
             let result: Result<_> = result.expect("each unresolved id has an outcome");
@@ -138,18 +138,41 @@ impl Api {
         results.into_iter().map(complete_result).collect()
     }
 
-    /// Returns one result for each of `ids`, which have expired or are among the first `log_size` entries.
+    /// Returns the commits of `ids` if the local log has them at `positions`. A client resends whole batches
+    /// after a failure, and a search for each id would cost much more than a new transfer.
+    async fn read_commits(
+        self: &Arc<Self>,
+        ids: &[TransactionId],
+        positions: Vec<Position>,
+    ) -> Option<Vec<Commit>> {
+        let read_entries =
+            move |api: &Self| Ok(api.node.storage.history.read_positions(&positions));
+        let entries = self.run_blocking(read_entries).await.ok()?.ok()?;
+        let build_commit = |(&id, entry): (&TransactionId, LogEntry)| {
+            (entry.transaction.body.compute_id(&self.node.chain_id) == id)
+                .then(|| Commit::new(id, entry.position, entry.epoch, entry.outcome))
+        };
+        ids.iter().zip(entries).map(build_commit).collect()
+    }
+
+    /// Returns one result for each of `ids`. Each has expired, or has the next of `known_positions`.
     async fn find_outcomes(
         self: &Arc<Self>,
         ids: &[TransactionId],
-        log_size: u64,
+        known_positions: Vec<Position>,
         barrier: &SharedBarrier,
     ) -> Vec<Result<TransactionStatus>> {
         if ids.is_empty() {
             return Vec::new();
         }
         // This wait only saves a barrier. After a timeout, each look-up reports its own error.
+        let log_size = known_positions.iter().max().map_or(0, |position| position.next().0);
         self.wait_for_history(log_size).await.ok();
+        if known_positions.len() == ids.len()
+            && let Some(commits) = self.read_commits(ids, known_positions).await
+        {
+            return commits.into_iter().map(|commit| Ok(commit.into())).collect();
+        }
         let require_commit = |status: Result<_>| match status? {
             status @ (TransactionStatus::Committed(_) | TransactionStatus::Rejected(_)) => {
                 Ok(status)
