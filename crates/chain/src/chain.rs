@@ -8,6 +8,7 @@ use std::sync::Arc;
 use handoff_epoch::{BlockExecutor, EpochMachine, EpochTransition, assess_reachability};
 use handoff_types::limits::MAX_VALIDATORS;
 use handoff_types::merkle::Frontier;
+use handoff_types::prefetch_item;
 use handoff_types::{
     AccountId, Block, ChainHead, Epoch, EpochState, Feature, Genesis, Hash, LogEntry, Parameters,
     Position, ProtocolVersion, PublicKey, ReconfigurationCommand, Transaction, TransactionId,
@@ -95,9 +96,10 @@ impl Chain {
             entries: Vec::with_capacity(capacity),
             ids: Vec::with_capacity(capacity),
             leaf_hashes: Vec::with_capacity(capacity),
+            application_bytes: 0,
         };
         let transition = state.machine.apply_block(block, &state.parameters, &mut executor);
-        let Executor { entries, ids, leaf_hashes, .. } = executor;
+        let Executor { entries, ids, leaf_hashes, application_bytes, .. } = executor;
 
         if !Arc::ptr_eq(&state.machine.state, &state.epoch_chunk) {
             state.epoch_chunk = Hashed::new(state.machine.state.clone());
@@ -133,7 +135,6 @@ impl Chain {
             _ => {}
         }
         let checkpoint = has_checkpoint.then(|| self.take_snapshot());
-        let application_bytes = entries.iter().map(LogEntry::count_application_bytes).sum();
         ExecutedBlock { head, entries, ids, leaf_hashes, application_bytes, checkpoint }
     }
 }
@@ -176,6 +177,7 @@ struct Executor<'a> {
     entries: Vec<LogEntry>,
     ids: Vec<TransactionId>,
     leaf_hashes: Vec<Hash>,
+    application_bytes: usize,
 }
 
 impl<'a> Executor<'a> {
@@ -204,6 +206,7 @@ impl<'a> Executor<'a> {
         context: &ExecutionContext,
         transactions: &[Transaction],
         digests: &[Hash],
+        next_batch: &[Transaction],
     ) {
         let (timestamp_ms, epoch) = (context.timestamp_ms, context.epoch_state.get_epoch());
         let valid = (transactions.iter().zip(digests))
@@ -217,7 +220,9 @@ impl<'a> Executor<'a> {
         // Other threads read the index, so it is locked for writing only while it changes.
         self.replay_index.read().retain_new_items(self.replay_buckets, &mut accepted);
         let (first_index, mut filter) = (self.ids.len(), IdFilter::default());
-        for (id, transaction) in accepted {
+        for (index, (id, transaction)) in accepted.into_iter().enumerate() {
+            prefetch_item(next_batch, index);
+            prefetch_item(self.entries.spare_capacity_mut(), 8);
             if (filter.insert_id(&id) && self.ids[first_index..].contains(&id))
                 || (context.has_feature(Feature::SkippedRefusals)
                     && check_transaction(self.application, context, transaction).is_err())
@@ -230,7 +235,10 @@ impl<'a> Executor<'a> {
             self.entries.push(LogEntry { position, epoch, timestamp_ms, transaction, outcome });
             self.ids.push(id);
         }
-        self.leaf_hashes.extend(LogEntry::compute_leaf_hashes(&self.entries[first_index..]));
+        let new_entries = &self.entries[first_index..];
+        self.leaf_hashes.extend(LogEntry::compute_leaf_hashes(new_entries));
+        self.application_bytes +=
+            new_entries.iter().map(LogEntry::count_application_bytes).sum::<usize>();
         let first_position = Position(context.log_size + first_index as u64);
         let new_ids = &self.ids[first_index..];
         self.replay_index.write().insert_ids(self.replay_buckets, new_ids, first_position);
@@ -293,8 +301,10 @@ impl BlockExecutor for Executor<'_> {
         self.application.begin_block(&context);
         self.replay_index.write().remove_expired(self.replay_buckets, timestamp_ms);
         let digest_batches = self.digests.chunks(PREFETCH_BATCH_LENGTH);
-        for (batch, digests) in transactions.chunks(PREFETCH_BATCH_LENGTH).zip(digest_batches) {
-            self.execute_batch(&context, batch, digests);
+        let mut batches = transactions.chunks(PREFETCH_BATCH_LENGTH).zip(digest_batches).peekable();
+        while let Some((batch, digests)) = batches.next() {
+            let next_batch = batches.peek().map_or(&[][..], |(next_batch, _)| next_batch);
+            self.execute_batch(&context, batch, digests, next_batch);
         }
         self.frontier.append_leaves(&self.leaf_hashes);
         self.application.end_block();

@@ -27,6 +27,7 @@ mod operator;
 mod placement;
 #[doc(hidden)]
 pub mod planted_bugs;
+mod prefetch;
 mod proposal;
 mod protocol;
 mod recovery_proof;
@@ -77,6 +78,7 @@ pub use operator::Metadata;
 pub use placement::{
     LeaderPreference, Placement, PlacementError, RoundTripReport, UNKNOWN_ROUND_TRIP_MS,
 };
+pub use prefetch::prefetch_item;
 pub use proposal::{ParameterChanges, Proposal};
 pub use protocol::Feature;
 pub use recovery_proof::RecoveryProof;

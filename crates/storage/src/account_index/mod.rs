@@ -16,6 +16,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use handoff_types::merkle::{hash_leaf, hash_leaves};
+use handoff_types::prefetch_item;
 use handoff_types::{AccountId, Hash, LogEntry, Position};
 use parking_lot::RwLock;
 
@@ -32,6 +33,8 @@ const MAX_SCANNED_ENTRIES: u64 = 1 << 16;
 const SCANNED_BYTES_PER_ENTRY: u64 = 1024;
 /// The most entries that are read under one acquisition of the history's lock.
 const READ_BATCH_LENGTH: u64 = 1024;
+/// The accounts of 8 entries are hashed together, while the next ones load.
+const PREFETCH_DISTANCE: usize = 16;
 
 /// A hash, because a sender could choose recipients with any given prefix.
 fn compute_key(account: &AccountId) -> u64 {
@@ -44,16 +47,17 @@ fn truncate_hash(hash: &Hash) -> u64 {
 
 /// Lists the key of each account of `entries` with its position, in the order of the log.
 fn list_records(entries: &[LogEntry]) -> Vec<Record> {
-    let mut accounts = Vec::with_capacity(2 * entries.len());
-    for entry in entries {
-        entry.iter_accounts().for_each(|account| accounts.push((account, entry.position.0)));
-    }
-    let hashes = hash_leaves(&accounts, |(account, _), leaf| leaf.extend_from_slice(&account.0));
-    hashes
-        .iter()
-        .zip(accounts)
-        .map(|(hash, (_, position))| (truncate_hash(hash), position))
-        .collect()
+    let mut records = Vec::with_capacity(2 * entries.len());
+    let accounts = entries.iter().enumerate().flat_map(|(index, entry)| {
+        prefetch_item(entries, index + PREFETCH_DISTANCE);
+        entry.iter_accounts().map(|account| (account, entry.position.0))
+    });
+    let hashes = hash_leaves(accounts, |(account, position), leaf| {
+        records.push((0, position));
+        leaf.extend_from_slice(&account.0);
+    });
+    records.iter_mut().zip(&hashes).for_each(|((key, _), hash)| *key = truncate_hash(hash));
+    records
 }
 
 /// Removes the newest run while no [`AccountIndex`] is open. Returns whether there was one.
