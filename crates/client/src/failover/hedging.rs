@@ -149,6 +149,15 @@ mod tests {
     }
 
     #[test]
+    fn the_hedges_of_batches_leave_half_of_the_budget_for_a_failed_node() {
+        let mut policy = HedgePolicy::default();
+        while policy.has_spare_budget() {
+            assert!(policy.acquire_budget(128));
+        }
+        assert_eq!((0..).take_while(|_| policy.acquire_budget(1)).count(), MAX_HEDGE_BURST / 2);
+    }
+
+    #[test]
     fn after_a_burst_each_hedge_costs_ten_acknowledgements() {
         let (mut policy, now) = (HedgePolicy::default(), Instant::now());
         let count_hedges = |policy: &mut HedgePolicy| {

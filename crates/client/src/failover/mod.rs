@@ -7,6 +7,7 @@
 //! | Fails, and is the last one left | Retries after an exponential backoff with jitter |
 //! | Stops its heartbeats | Sends all of its open attempts to a live node too (see [`detector`]) |
 //! | Forwards or executes much later than most | Starts no attempt there while another node has capacity (see [`progress`]) |
+//! | Has more in flight than the next node | Gives its turn to that node |
 //! | Does not respond | Keeps the attempt open and hedges on another node (see [`hedging`]) |
 //! | Responds with `expired` | Returns [`SubmitError::Refused`] |
 //! | Responds with another 4xx | Asks every other node (see [`refusals`]) |
@@ -14,7 +15,7 @@
 //! A submission has at most [`MAX_CONCURRENT_ATTEMPTS`] requests in flight at nodes that send
 //! heartbeats. At most [`MAX_CALLS_IN_FLIGHT`] submissions for each node are active. The others wait
 //! in order of arrival, without timers or requests, for up to half of the time to their expiry or
-//! timeout.
+//! timeout, or all of it during an outage (see [`queue`]).
 
 mod backoff;
 mod batch;
@@ -60,7 +61,7 @@ pub enum SubmitError {
     Refused(ApiError),
     /// No node accepted the transaction or ruled it out, so it may have committed, and may still.
     /// The usual codes are `pruned`, `expiry_too_far` and `unknown_account`. `overloaded` means that
-    /// this client's own queue was too long, and that this call sent nothing.
+    /// this client's own queue was too long or no node was available, and that this call sent nothing.
     #[error("the outcome is unknown, and the transaction may have committed or may still: {0}")]
     Unresolved(ClientError),
     /// The transaction may have committed, and may still. Submit it again or look up its id.

@@ -100,13 +100,15 @@ impl Client {
         };
         let mut acquisition = pin!(acquisition);
         let mut result = timeout(queue_timeout, &mut acquisition).await;
+        let mut node_state = "free";
         if result.is_err() && *self.queues.last_outage_at.lock() >= Some(queued_at) {
-            queue_timeout = remaining_time;
+            (queue_timeout, node_state) = (remaining_time, "available and free");
             result = timeout_at(queued_at + queue_timeout, acquisition).await;
         }
         let Ok(Ok(permit)) = result else {
-            let message =
-                format!("the transaction was not sent: no node was free for {queue_timeout:.0?}");
+            let message = format!(
+                "the transaction was not sent: no node was {node_state} for {queue_timeout:.0?}"
+            );
             let error = ApiError::new(ErrorCode::Overloaded, message);
             return Err(SubmitError::Unresolved(error.into()));
         };

@@ -58,6 +58,7 @@ pub struct MockNode {
     pub forwarding_ms: watch::Sender<u64>,
     pub height: watch::Sender<u64>,
     pub heartbeat_count: watch::Sender<usize>,
+    pub probe_count: watch::Sender<usize>,
     submission_count: Arc<AtomicUsize>,
     started_at: Instant,
     arrival_times: ArrivalTimes,
@@ -134,6 +135,7 @@ impl MockNode {
             forwarding_ms: Default::default(),
             height: Default::default(),
             heartbeat_count: Default::default(),
+            probe_count: Default::default(),
             submission_count: Arc::default(),
             started_at: Instant::now(),
             arrival_times,
@@ -149,6 +151,7 @@ impl MockNode {
             node.send_response(encode_results(&Vec::from_iter(results)), None).await
         };
         let check_readiness = async |State(node): State<Self>| {
+            node.probe_count.send_modify(|count| *count += 1);
             node.send_response(Json(Health { status: "ready".into() }), None).await
         };
         let router = Router::new()

@@ -5,7 +5,7 @@
 //! queue. A batch gets a result for each transaction instead if it has a stake change or a
 //! committed, pending or expired transaction, if it exceeds the whole queue, or if a sender cannot
 //! pay for all of its transfers. `retry_after_ms` is a quarter of the time that the pending
-//! transactions need to commit, so the queue is not empty when the client returns.
+//! transactions need to commit, and at most 250, so the queue is not empty when the client returns.
 //!
 //! A binary transaction that does not decode gets its own error: `invalid_transaction` if a field
 //! is above its limit, and otherwise `invalid_request`.
