@@ -44,14 +44,36 @@ With uniform accounts, the leader's verifier went from 1.51 to 1.09 times a foll
 **The cost** is latency above 18,000/s. With 28 simulated validators in two regions, the p99 went from 261 to 263 ms with the jobs and to 274 with the gateways at 22,000/s, and from 306 to 312 and 326 at 40,000/s.
 Five groups of gateways add another 10 ms by calculation. Below that rate, no interval changes. A leader's reported delay excludes the collection, since 30 ms would count toward its resignation.
 
+## On separate machines
+
+Commit `45da64af` had the jobs, the whole batches, the gateways' interval and the blocks' spacing, but not the other rows. It also had changes for followers and for leader changes. These runs of `capacity_faults` at 100,000/s
+(seeds 811011 and 811012) were not alternated with the first one, so their hosts and leaders differ. The profile is from the second.
+
+| | `50230baa` | `45da64af` |
+| --- | --- | --- |
+| The leader's payload thread; a follower's | 25.7; 1.9 | 17.8; 1.9 |
+| Verifier | 28.8; 15.6 | 24.4; 16.2 |
+| Network and tunnel | 29.6; 19.1 | 28.5; 16.9 |
+| Executor, as a control | 10.6; 8.8 | 9.5; 9.5 |
+| The leader's host over the median host, in each term: least, median, most | 1.28, 1.56, 2.0 | 1.22, 1.44, 1.95 |
+| A leader's idle cores, in the worst term | 0.06 | 0.24 |
+| Empty blocks before a late payload, each second | 0 to 12 | 0 to 0.3 |
+| The p50 under a leader with idle time, ms | About 470 | About 505 to 525 |
+
+**The target of 1.2 is missed.** The control shows that about a fifth of the first leaders' time was their hosts', which is over half of the payload thread's gain and all of the verifier's. So these runs confirm less than the benchmark predicts.
+The leader still sends about 2,000 packets a second against 1,200.
+
+The p50 rose by more than I had calculated. The last job began a fixed 5 ms before the payload, and was still running at 63 to 78% of the payloads, whose items then waited a whole block. It now begins 1.5 times a job's mean duration
+before. That should return about 10 ms, and has only its unit test.
+
 ## Ordering digests instead: not built
 
 In that design, a producer in each region spreads one batch for each block, and the leader orders their digests. These are percent of a core at 100,000/s, calculated from the profile and from two benchmarks.
 
 | | The leader saves | Each follower pays |
 | --- | --- | --- |
-| The payload thread, less the decoding and hashing that the leader must then do as a follower | About 19 | Each of five producers takes a fifth |
-| The signature cache, and jobs of 2,500 instead of a block | 3 | Nothing if it waits for the block. A signature took 2.5 to 2.9 µs in a batch of 1,024, 2.2 to 2.8 in one of 8,192, and 4.1 to 5.3 in one of 100 |
+| The payload thread, less the decoding and hashing that the leader must then do as a follower | About 15 | Each of five producers takes a fifth |
+| The signature cache, and jobs of 2,500 instead of a block | 3 to 8 | Nothing if it waits for the block. A signature took 2.5 to 2.9 µs in a batch of 1,024, 2.2 to 2.8 in one of 8,192, and 4.1 to 5.3 in one of 100 |
 | The gateways' messages | 4 | |
 | Bytes: a transfer has 86.9 in a frame of 7,500, 93.3 in one of 1,500 and 104.1 in one of 100. With uniform accounts, 128.9, 131.8 and 132.2 | | 1.3, at 10 ns for a byte received and relayed |
 | Packets, if each batch has its own eight shards | | Up to 9, for 430 more messages a second |

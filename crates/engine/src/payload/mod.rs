@@ -46,8 +46,11 @@ pub(crate) struct PayloadActor {
     /// What it was last told by [`PayloadEvent::Barrier`].
     reported_barrier: Option<OwnBarrier>,
     next_job_at: Duration,
-    /// Shortly before the replica will request the next payload, if it keeps its pace.
-    collection_ends_at: Duration,
+    job_started_at: Duration,
+    /// The mean time from a recent verification job to its result.
+    job_duration: Duration,
+    /// When the replica will request the next payload, if it keeps its pace.
+    next_payload_at: Duration,
     payload_requested_at: Duration,
     last_request_at: Option<Duration>,
     job_count: usize,
@@ -116,7 +119,9 @@ impl PayloadActor {
             reported_overdue_term: None,
             reported_barrier: None,
             next_job_at: Duration::ZERO,
-            collection_ends_at: Duration::ZERO,
+            job_started_at: Duration::ZERO,
+            job_duration: Duration::ZERO,
+            next_payload_at: Duration::ZERO,
             payload_requested_at: Duration::ZERO,
             last_request_at: None,
             job_count: 0,

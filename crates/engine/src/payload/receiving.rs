@@ -80,8 +80,7 @@ impl PayloadActor {
         let gap = now - std::mem::replace(&mut self.payload_requested_at, now);
         let interval = self.view.bound.block_interval;
         let interval = if self.view.is_loaded { interval.max(gap) } else { interval };
-        self.collection_ends_at =
-            now + interval.saturating_sub(self.mempool.tuning.gateway_interval);
+        self.next_payload_at = now + interval;
     }
 
     /// Returns the time of the job after one at `now`. The gateways of a group take turns by their wall
@@ -104,11 +103,20 @@ impl PayloadActor {
         now.monotonic + Duration::from_millis(period_ms - elapsed_ms)
     }
 
+    /// Returns when a leader stops collecting, so that its last job ends before its next payload.
+    fn get_collection_end(&self) -> Duration {
+        let tuning = &self.mempool.tuning;
+        let job_duration = if self.view.is_loaded { self.job_duration } else { Duration::ZERO };
+        let margin =
+            (job_duration * 3 / 2).min(tuning.loaded_job_interval).max(tuning.gateway_interval);
+        self.next_payload_at.saturating_sub(margin)
+    }
+
     /// Returns when the next job is due. A node collects a batch first, since a job of a few signatures
-    /// costs several times as much for each. A leader stops collecting shortly before its next payload.
+    /// costs several times as much for each.
     fn get_job_time(&self) -> Duration {
         match self.view.is_leading && self.job_count == 0 {
-            true => self.next_job_at.min(self.collection_ends_at),
+            true => self.next_job_at.min(self.get_collection_end()),
             false => self.next_job_at,
         }
     }
@@ -131,9 +139,10 @@ impl PayloadActor {
             }
             self.next_job_at = self.plan_next_job(now);
             // If that payload is late, small jobs would take the time that a loaded leader lacks.
-            if self.view.is_loaded && now.monotonic >= self.collection_ends_at {
-                self.collection_ends_at = Duration::MAX;
+            if self.view.is_loaded && now.monotonic >= self.get_collection_end() {
+                self.next_payload_at = Duration::MAX;
             }
+            self.job_started_at = now.monotonic;
             self.job_count += 1;
             host.post(VerifierInput::VerifyBatches(batches));
         }
@@ -147,6 +156,7 @@ impl PayloadActor {
     ) {
         let (now, mut segments) = (self.get_time(host), BTreeMap::<PublicKey, Segment>::new());
         self.job_count -= 1;
+        self.job_duration = (3 * self.job_duration + (now.monotonic - self.job_started_at)) / 4;
         for (peer, error) in invalid {
             let sender = Sender::new(Peer::new([peer]), self.chain.get_view());
             self.penalties.penalize_peer(&sender, &error, now.monotonic);

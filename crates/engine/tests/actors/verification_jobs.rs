@@ -10,8 +10,8 @@ use handoff_types::*;
 use crate::fixture::{RecordingHost, build_chain, build_disk, start_engine};
 
 /// Returns the millisecond of each job of a loaded proposer that receives a transfer in each one. A
-/// leader gets a request for a payload at each of `request_times_ms`.
-fn list_job_times(request_times_ms: &[u64], end_ms: u64) -> Vec<u64> {
+/// leader gets a request for a payload at each of `request_times_ms`. A job takes `job_ms`.
+fn list_job_times(request_times_ms: &[u64], job_ms: u64, end_ms: u64) -> Vec<u64> {
     let mut chain = build_chain(&[0]);
     let Engine { mut actors, .. } = start_engine(&chain, &build_disk(&chain, 1)).unwrap();
     let (mut host, mut job_times_ms) = (RecordingHost::default(), Vec::new());
@@ -30,12 +30,11 @@ fn list_job_times(request_times_ms: &[u64], end_ms: u64) -> Vec<u64> {
             actors.payload.handle_input(input, &mut host).unwrap();
         }
         actors.payload.poll(&mut host).unwrap();
-        for input in std::mem::take(&mut host.inputs) {
-            if matches!(input, Input::Verifier(VerifierInput::VerifyBatches(_))) {
-                job_times_ms.push(time_ms);
-                let result = VerifiedBatches { valid: Vec::new(), invalid: Vec::new() };
-                actors.payload.handle_input(PayloadInput::Verified(result), &mut host).unwrap();
-            }
+        let is_job = |input| matches!(input, Input::Verifier(VerifierInput::VerifyBatches(_)));
+        job_times_ms.extend(host.inputs.drain(..).any(is_job).then_some(time_ms));
+        if job_times_ms.iter().any(|started_ms| started_ms + job_ms == time_ms) {
+            let result = VerifiedBatches { valid: Vec::new(), invalid: Vec::new() };
+            actors.payload.handle_input(PayloadInput::Verified(result), &mut host).unwrap();
         }
     }
     job_times_ms
@@ -43,13 +42,23 @@ fn list_job_times(request_times_ms: &[u64], end_ms: u64) -> Vec<u64> {
 
 #[test]
 fn a_loaded_standby_collects_each_job() {
-    assert_eq!(list_job_times(&[], 100), [0, 25, 50, 75]);
+    assert_eq!(list_job_times(&[], 0, 100), [0, 25, 50, 75]);
 }
 
 #[test]
 fn a_loaded_leader_also_has_one_job_shortly_before_each_expected_payload() {
-    let job_times_ms = list_job_times(&[75, 150], 280);
+    let job_times_ms = list_job_times(&[75, 150], 0, 280);
     assert_eq!(job_times_ms, [0, 25, 50, 75, 100, 125, 145, 170, 195, 220, 245, 270]);
-    let job_times_ms = list_job_times(&[60, 120], 220);
+    let job_times_ms = list_job_times(&[60, 120], 0, 220);
     assert_eq!(job_times_ms, [0, 25, 50, 75, 100, 115, 140, 165, 175, 200]);
+}
+
+#[test]
+fn the_last_job_of_a_slow_leader_ends_shortly_before_its_payload() {
+    let (request_times_ms, job_ms) = ([75, 150, 225, 300, 375, 450], 10);
+    let job_times_ms = list_job_times(&request_times_ms, job_ms, 451);
+    for request_ms in &request_times_ms[2..] {
+        let last_ms = job_times_ms.iter().rfind(|time_ms| *time_ms <= request_ms).unwrap();
+        assert!((job_ms..2 * job_ms).contains(&(request_ms - last_ms)), "{job_times_ms:?}");
+    }
 }
