@@ -61,7 +61,10 @@ Commit `45da64af` had the jobs, the whole batches, the gateways' interval and th
 | The p50 under a leader with idle time, ms | About 470 | About 505 to 525 |
 
 **The target of 1.2 is missed.** The control shows that about a fifth of the first leaders' time was their hosts', which is over half of the payload thread's gain and all of the verifier's. So these runs confirm less than the benchmark predicts.
-The leader still sends about 2,000 packets a second against 1,200.
+The leader still sends about 2,000 packets a second against 1,200. I had expected 1,700, and did not count them by message. What stands in the way is 16 points on the payload thread, 12 in packets and 8 in the verifier, and no function of the
+first has over 3.
+
+Offered 200,000/s (seed 811015), single leaders committed 170,000 to 200,000/s, but the run only 134,400/s, since 21 leaders resigned. At 4,000/s (seed 811016), the steady p50 was 359 ms and the worst p99 505. That run's history was not checked.
 
 The p50 rose by more than I had calculated. The last job began a fixed 5 ms before the payload, and was still running at 63 to 78% of the payloads, whose items then waited a whole block. It now begins 1.5 times a job's mean duration
 before. That should return about 10 ms, and has only its unit test.
