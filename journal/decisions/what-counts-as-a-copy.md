@@ -46,7 +46,7 @@ A node without any record gets the same responses from an unmounted mount point 
 | Exempt a bucket at a node's first start, since someone has created it | Start-up scripts create buckets too, and then a new data disk loses entries in the same way |
 | **An object `confirmed`, which only the operator creates** | Chosen. It vanishes with the disk, serves every node, and needs no space in the data directory |
 
-Two exceptions keep the documented set-ups of 0.6.0 working. A store for which 0.6.0 left a record on the node is established. The records of every other identity have another key, so no marker has to be written first. And two independent stores support each other while both have the first identity that the node found there: hiding an entry then takes two simultaneous failures, which two copies never survive. A store that would be lost with the data disk supports no other.
+Two exceptions keep the documented set-ups of 0.6.0 working. A store for which 0.6.0 left a record on the node is established, unless another identity has been established at its `url`. The records of every other identity have another key, so no marker has to be written first. And two independent stores support each other while both have the first identity that the node found there: hiding an entry then takes two simultaneous failures, which two copies never survive. A store that would be lost with the data disk supports no other.
 
 ## Old copies
 
@@ -59,9 +59,29 @@ A copy of a store has its `identity` and its `confirmed`. Behind a file server o
 | One counter for each node | A write that a hard mount repeats after the server's restart makes the old copy look current |
 | **One counter for each node, in two objects that alternate** | Chosen. The node records a value only after it has found the previous one again |
 
-A node increments it at its start, after each publication and every 60 s. A node with `read_only` has none, and relies on the publishers, which write no subtree to an old copy.
+A node increments it at its start and every 25 s. A node with `read_only` has none, and relies on the publishers, which write no subtree to an old copy.
 
-**What is unavoidable.** A copy that was made after a node's last write has the same bytes as the store, so every response is the same. A shorter interval narrows that window and never closes it. For a node that has never written to the store, the old copy's responses are those of a confirmed store that was down since the copy was made, which must count.
+### Damage, or an old copy
+
+A third model tester showed [seven faults](../bugs/store-counter-misjudged-stores.md) in the first version. It took one missing write as proof of an old copy, and it tied the evidence to the identity, although the question is what is at a `url`.
+
+| Option | Result |
+| --- | --- |
+| Judge a store by whether it holds what the node has pruned or verified, and repair the rest | Rejected by reasoning. In all four losses the copy held everything that was pruned before the switch. What is lost is pruned afterwards |
+| Take a damaged counter for a current one | It does not cover a lost overwrite, which leaves an intact older value |
+| Accept any value that is at most one behind | A write that a hard mount repeats into an old copy would pass |
+| **Accept exactly the previous value in the other object, and repeat the last write** | Chosen. The interval fell from 60 s to 25 s, so that two increments still take under a minute |
+| Keep the increment after each publication | Dropped. One power loss could take two writes that are 2 s apart |
+| One counter for each `url`, across identities | A bare bucket could not be filled, or it would outdate the real one |
+| **One for each `url` and identity, and a replaced identity is outdated** | Chosen. An identity is replaced by an established one, or by one that has its last counter |
+| Put the identity into `confirmed` | The operator could not confirm a store before the first node starts |
+| **The node that gives a copy its identity removes `confirmed`** | Chosen. A copy has counters and no identity. A restored store needs a new confirmation |
+
+At the first start after 0.6.0, the same rule applies to the newest two subtrees and two objects of the newest epoch: one missing object is damage, and two are an old copy. A missing subtree that the node has pruned into its only store suffices too.
+
+**What is unavoidable.** A copy that was made after a node's last write has the same bytes as the store, so if no request fails at the switch, every response is the same. One write earlier, it has the bytes of the store after a power loss. A shorter interval narrows that window and never closes it. It loses entries only if no independent copy has them, since the scrubber repairs what a mount hides.
+
+**What is open.** I first claimed that a node which has never written to a store must count an old copy. The tester refuted that: the node could ask its peers for their counters, or the operator for a new confirmation. The same holds for a restored data directory, for a changed `url`, and for a switch during an outage. Neither remedy is built. The first needs a new message, and the second would suspend pruning after each restore or outage until an operator acts. These cases are [known issues](../../docs/known-issues.md#stores).
 
 ## Disks and servers
 
@@ -85,7 +105,7 @@ It was the publisher's queue. It is now the set of positions that the node or it
 - Each verification and each batch of publications reads `identity` once more. A directory's object is read from the disk, and is synced twice.
 - Pruning is suspended, with a reason, for stores that 0.6.0 counted: on an overlay, on a partition or volume of a counted disk, or at a counted endpoint. `archives = []` then requires every store.
 - A new store that is alone, or that replaces another without an established one beside it, needs `confirmed` once. A directory that moves to another mount without its `identity` needs one file deleted on each node. A restart and a remount need nothing.
-- A store that is restored from a backup needs its `identity` deleted.
-- Each refresh, every 2 s, reads the counter too, and a provisional store's `confirmed`. Each node writes about one 8-byte object a minute and one for each subtree to each store, over its previous ones.
+- A store that is restored from a backup needs its `identity` deleted, and then a new `confirmed`.
+- Each refresh, every 2 s, reads the counter too, and a provisional store's `confirmed`. Each node writes one 8-byte object every 25 s to each store, over its previous ones.
 - Directories on loop devices, FUSE mounts and cluster file systems no longer count as copies.
 - Nothing changes on the commit path.

@@ -9,6 +9,7 @@ pub const IDENTITY: &str = "identity";
 pub const CONFIRMATION: &str = "confirmed";
 /// A node that finds damage which it cannot repair creates an empty object here.
 pub const REPAIR_DIRECTORY: &str = "repairs";
+pub const COUNTER_DIRECTORY: &str = "counters";
 pub const SNAPSHOT_DIRECTORY: &str = "snapshots";
 /// A directory of the log has at most this many subtrees.
 pub const DIRECTORY_LENGTH: u64 = 4096;
@@ -61,7 +62,7 @@ pub fn format_snapshot_claim(hour: u64) -> String {
 }
 
 pub fn format_counter(id: Hash, slot: bool) -> String {
-    format!("counters/{id}-{}", u8::from(slot))
+    format!("{COUNTER_DIRECTORY}/{id}-{}", u8::from(slot))
 }
 
 pub fn format_repair_request(index: u64) -> String {

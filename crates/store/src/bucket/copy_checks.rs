@@ -114,9 +114,30 @@ impl Bucket {
         }
     }
 
+    /// Returns the key of the data directory's record of this store's `url`.
+    pub fn compute_record_key(&self) -> Hash {
+        match self.get_directory() {
+            Some(path) => hash_parts(&[b"directory", path.as_os_str().as_encoded_bytes()]),
+            None => hash_parts(&[b"bucket", self.name.as_bytes()]),
+        }
+    }
+
+    /// A store that has counters and no identity is a copy, and its confirmation is that of the original.
+    fn remove_copied_confirmation(&self) -> Result<()> {
+        // Another node may have created the identity and its counter since the caller's request.
+        if self.has_confirmation()?
+            && !self.list_names(names::COUNTER_DIRECTORY, 1)?.is_empty()
+            && matches!(self.read_identity(), Err(StoreError::Missing { .. }))
+        {
+            self.remove_object(names::CONFIRMATION)?;
+        }
+        Ok(())
+    }
+
     pub fn read_or_create_identity(&self) -> Result<Hash> {
         match self.read_identity() {
             Err(StoreError::Missing { .. }) if !self.config.read_only => {
+                self.remove_copied_confirmation()?;
                 let text = format!("{}\n", Hash(Randomness::from_os().sample_bytes()));
                 // A server may report another node's concurrent creation as a failure.
                 let creation = self.create_object(names::IDENTITY, text.into());

@@ -19,7 +19,8 @@ use crate::{StoreError, StoredLog};
 struct StoreRecord {
     identity: Hash,
     first_identity: Hash,
-    is_established: bool,
+    /// The last identity that was established at this `url`.
+    established_identity: Option<Hash>,
     /// It is `None` for a bucket.
     location: Option<MountLocation>,
 }
@@ -63,7 +64,7 @@ impl StoredLog {
             // An old copy of the store below its mount point has the same identity.
             return Ok(hash.filter(|_| !location.is_covered_by(old_location)));
         }
-        let is_valid = !previous.is_established
+        let is_valid = previous.established_identity != Some(previous.identity)
             && (bucket.has_confirmation()?
                 || hash.map_or(Ok(false), |hash| self.has_legacy_progress(hash))?);
         is_valid.then(|| bucket.read_or_create_identity()).transpose()
@@ -75,10 +76,7 @@ impl StoredLog {
         let Store { bucket, state } = store;
         let report_failure = |cause| StoreError::Unavailable { store: bucket.name.clone(), cause };
         let (domain, location) = bucket.find_failure_domain()?;
-        let key = match bucket.get_directory() {
-            Some(path) => hash_parts(&[b"directory", path.as_os_str().as_encoded_bytes()]),
-            None => hash_parts(&[b"bucket", bucket.name.as_bytes()]),
-        };
+        let key = bucket.compute_record_key();
         let previous: Option<StoreRecord> = self.catalog.read_progress(key)?;
         let is_local = domain.find_uncounted_reason(&self.stores.data_domain).is_some();
         state.lock().recorded_local_identity =
@@ -97,22 +95,25 @@ impl StoredLog {
         };
         let is_legacy = self.has_legacy_progress(hash)?;
         let first_identity = previous.as_ref().map_or(hash, |previous| previous.first_identity);
-        let mut is_established = is_legacy
-            || previous
-                .as_ref()
-                .is_some_and(|record| record.identity == hash && record.is_established);
+        let old_identity = previous.as_ref().and_then(|record| record.established_identity);
+        // Release 0.6.0 also has records of each store that it found without its disk.
+        let mut is_established = old_identity.map_or(is_legacy, |identity| identity == hash);
         self.load_counter(store, hash)?;
         if !is_established && bucket.has_confirmation()? {
             // The confirmation may be on a disk that was mounted after the identity was read.
             store.check_identity(hash)?;
             is_established = true;
         }
+        if let Some(old_identity) = old_identity.filter(|identity| *identity != hash) {
+            self.supersede_identity(store, [old_identity, hash], is_established)?;
+        }
         // The addresses of a server are known only after a request.
         let (domain, later_location) = bucket.find_failure_domain()?;
         if later_location != location {
             return Err(report_failure("its mount has changed during a request".into()));
         }
-        let record = StoreRecord { identity: hash, first_identity, is_established, location };
+        let established_identity = is_established.then_some(hash).or(old_identity);
+        let record = StoreRecord { identity: hash, first_identity, established_identity, location };
         if previous.as_ref() != Some(&record) {
             self.write_record(key, &record)?;
         }

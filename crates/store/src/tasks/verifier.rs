@@ -1,6 +1,5 @@
 //! Reading back the subtrees that pruning is about to delete, and watching the store's identity.
 
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use handoff_types::{Hash, LogEntry};
@@ -16,8 +15,8 @@ use crate::{StoredLog, names};
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// After this time, unchanged metadata no longer replaces a download.
 const MAX_VERIFICATION_AGE: Duration = Duration::from_secs(3600);
-/// A copy of a store that is older than this, or than this node's last publication, is recognized.
-const COUNTER_INTERVAL: Duration = Duration::from_secs(60);
+/// A copy of a store is recognized after two increments, which take less than a minute.
+const COUNTER_INTERVAL: Duration = Duration::from_secs(25);
 const CONCURRENT_SUBTREE_COUNT: usize = 2;
 
 /// A subtree that a store has just served whole and intact.
@@ -70,8 +69,8 @@ pub struct Verifier<'a> {
     log: &'a StoredLog,
     store: &'a Store,
     next_refresh_at: Instant,
-    /// The time of the last increment of the counter, and the store's identity and subtrees at that time.
-    last_increment: Option<(Instant, Hash, Vec<Range<u64>>)>,
+    /// The time of the last increment of the counter, and the store's identity at that time.
+    last_increment: Option<(Instant, Hash)>,
 }
 
 impl<'a> Verifier<'a> {
@@ -80,14 +79,12 @@ impl<'a> Verifier<'a> {
     }
 
     fn update_counter(&mut self, identity: Hash) {
-        let subtrees = self.store.state.lock().present_subtrees.clone();
-        let is_current = self.last_increment.as_ref().is_some_and(|(time, hash, earlier)| {
-            time.elapsed() < COUNTER_INTERVAL && (*hash, earlier) == (identity, &subtrees)
-        });
+        let is_current = (self.last_increment)
+            .is_some_and(|(time, hash)| time.elapsed() < COUNTER_INTERVAL && hash == identity);
         if is_current || self.store.bucket.config.read_only {
             return;
         }
-        self.last_increment = Some((Instant::now(), identity, subtrees));
+        self.last_increment = Some((Instant::now(), identity));
         // A store that refuses writes still holds its objects, and the publishers report the failure.
         if let Err(error) = self.log.increment_counter(self.store, identity) {
             tracing::debug!(%error, "cannot increment the counter in a store");

@@ -2,9 +2,11 @@
 
 use std::path::Path;
 
-use handoff_storage::{Disk, MemoryDisk, SUBTREE_LENGTH};
-use handoff_store::StoreConfig;
-use handoff_sync::ObjectStores;
+use handoff_storage::{Disk, MemoryDisk, SUBTREE_LENGTH, StoreCatalog};
+use handoff_store::{EpochRecord, StoreConfig};
+use handoff_sync::{ObjectStores, StoreReport};
+use handoff_types::{Epoch, Hash};
+use tempfile::TempDir;
 
 use crate::fixtures::*;
 use crate::server::Server;
@@ -20,11 +22,18 @@ fn list_copies(configs: &[StoreConfig], data_directory: &Path) -> Vec<(Option<us
         .collect()
 }
 
-/// No directory is a copy on a file system without a known disk, such as a container's. The unit tests of
-/// `domain` cover disks on every host.
+/// No directory is a copy on a container's overlay or on a loop or `nbd` device.
+/// The unit tests of `domain` cover disks on every host.
 fn has_unknown_disk(directory: &Path) -> bool {
-    let store = tempfile::tempdir_in(directory).unwrap();
-    list_copies(&[build_config(&store)], Path::new("/dev"))[0].1.contains("its disk is unknown")
+    const OVERLAYFS_SUPER_MAGIC: u32 = 0x794c_7630;
+    let device = rustix::fs::stat(directory).unwrap().st_dev;
+    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+    let device_path = std::fs::read_link(format!("/sys/dev/block/{major}:{minor}"));
+    rustix::fs::statfs(directory).unwrap().f_type as u32 == OVERLAYFS_SUPER_MAGIC
+        || device_path.is_ok_and(|path| {
+            let name = path.file_name().unwrap().to_str().unwrap();
+            name.starts_with("loop") || name.starts_with("nbd")
+        })
 }
 
 #[test]
@@ -46,6 +55,7 @@ fn a_directory_beside_the_data_directory_is_no_copy() {
     confirm_store(&store);
     let copies = list_copies(&[build_config(store)], &parent.path().join("data"));
     if has_unknown_disk(parent.path()) {
+        assert!(copies[0].1.starts_with("its disk is unknown"), "{copies:?}");
         return assert_eq!(copies[0].0, None);
     }
     assert_eq!(copies, [(None, "it is on the file system or the disk of data_directory".into())]);
@@ -186,6 +196,36 @@ fn a_bucket_that_is_created_again_does_not_count_alone() {
 }
 
 #[test]
+fn a_directory_counts_again_after_its_return() {
+    for is_legacy in [false, true] {
+        let (parent, (disk, _)) = (create_directory(), create_disk(SUBTREE_LENGTH, build_entry));
+        let [store, original, bare] =
+            ["store", "original", "bare"].map(|name| parent.path().join(name));
+        let configs = [build_config(&store)];
+        for (directory, text) in [(&store, "original"), (&bare, "bare")] {
+            std::fs::create_dir(directory).unwrap();
+            // Release 0.6.0 has also used the directory below the mount point.
+            if is_legacy {
+                std::fs::write(directory.join("identity"), text).unwrap();
+                record_legacy_progress(&Node::open(&disk, &configs), text);
+            }
+        }
+        if !is_legacy {
+            confirm_store(&store);
+        }
+        assert_eq!(list_counted(&disk, &configs), [true]);
+        std::fs::rename(&store, &original).unwrap();
+        std::fs::rename(&bare, &store).unwrap();
+        for _ in 0..2 {
+            assert_eq!(list_counted(&disk, &configs), [false]);
+        }
+        std::fs::rename(&store, &bare).unwrap();
+        std::fs::rename(&original, &store).unwrap();
+        assert_eq!(list_counted(&disk, &configs), [true]);
+    }
+}
+
+#[test]
 fn two_new_stores_count_together_if_they_are_independent_and_neither_is_replaced() {
     let (servers, (disk, _)) =
         ([Server::default(), Server::default()], create_disk(SUBTREE_LENGTH, build_entry));
@@ -279,22 +319,133 @@ fn an_old_copy_of_a_store_receives_no_subtree_until_its_identity_is_deleted() {
         server.0.lock().objects = old_copy;
         wait_until(|| is_refused() && node.get_report(0).verified_ranges.is_empty());
         server.0.lock().objects.remove("/bucket/identity");
+        assert!(!is_counted(&node, 0));
+        confirm_bucket(&server);
         wait_until(|| !node.get_report(0).verified_ranges.is_empty());
     });
 }
 
+/// Starts a node, and returns whether it takes any store for an old copy.
+fn has_old_copy(disk: &MemoryDisk, configs: &[StoreConfig]) -> bool {
+    let node = Node::open(disk, configs);
+    let is_checked = |report: &StoreReport| report.is_reachable || report.status.error.is_some();
+    node.run_tasks_during(|| wait_until(|| node.stores.list_reports().iter().all(is_checked)));
+    let mut errors = node.stores.list_reports().into_iter().flat_map(|report| report.status.error);
+    errors.any(|error| error.contains("an old copy"))
+}
+
+fn copy_store(store: impl AsRef<Path>) -> TempDir {
+    let copy = create_directory();
+    let mut command = std::process::Command::new("cp");
+    assert!(
+        command
+            .arg("-R")
+            .arg(store.as_ref().join("."))
+            .arg(copy.path())
+            .status()
+            .unwrap()
+            .success()
+    );
+    copy
+}
+
+#[test]
+fn a_lost_or_damaged_last_write_of_the_counter_is_repeated() {
+    let (store, (disk, _)) = (create_store(), create_disk(0, build_entry));
+    let configs = [build_config(&store)];
+    let read_counters = || {
+        let paths = list_objects(&store, "counters").into_iter();
+        Vec::from_iter(paths.map(|path| std::fs::read(path).unwrap()))
+    };
+    for _ in 0..3 {
+        assert!(!has_old_copy(&disk, &configs));
+    }
+    let (paths, expected_counters) = (list_objects(&store, "counters"), read_counters());
+    assert_eq!(expected_counters, [2u64, 3].map(u64::to_le_bytes));
+    for bytes in [&1u64.to_le_bytes()[..], &[]] {
+        std::fs::write(&paths[1], bytes).unwrap();
+        assert!(!has_old_copy(&disk, &configs));
+        assert_eq!(read_counters(), expected_counters);
+    }
+    // The next write has reached an old copy.
+    for (path, value) in paths.iter().zip([4u64, 1]) {
+        std::fs::write(path, value.to_le_bytes()).unwrap();
+    }
+    assert!(has_old_copy(&disk, &configs));
+}
+
+#[test]
+fn a_copy_at_another_url_does_not_disable_the_original() {
+    let (store, (disk, _)) = (create_store(), create_disk(0, build_entry));
+    assert!(!has_old_copy(&disk, &[build_config(&store)]));
+    let copy = copy_store(&store);
+    for _ in 0..3 {
+        assert!(!has_old_copy(&disk, &[build_config(&copy)]));
+    }
+    assert!(!has_old_copy(&disk, &[build_config(&store), build_config(&copy)]));
+}
+
+#[test]
+fn a_store_is_an_old_copy_once_it_is_moved_or_its_replacement_is_confirmed() {
+    for is_moved in [false, true] {
+        let (server, (disk, _)) = (Server::default(), create_disk(SUBTREE_LENGTH, build_entry));
+        let configs = [server.add_endpoint("s3://bucket")];
+        confirm_bucket(&server);
+        assert_eq!(list_counted(&disk, &configs), [true]);
+        let old_objects = server.0.lock().objects.clone();
+        if is_moved {
+            server.0.lock().objects.remove("/bucket/identity");
+        } else {
+            server.0.lock().objects.clear();
+            confirm_bucket(&server);
+        }
+        assert_eq!(list_counted(&disk, &configs), [!is_moved]);
+        server.0.lock().objects = old_objects;
+        assert!(has_old_copy(&disk, &configs));
+    }
+}
+
+/// Returns an empty store to which release 0.6.0 has published the `subtree_count` subtrees of the disk.
+fn create_legacy_store(subtree_count: u64) -> (TempDir, MemoryDisk) {
+    let store = create_directory();
+    let (disk, _) = create_disk(subtree_count * SUBTREE_LENGTH + 1, build_entry);
+    std::fs::write(store.path().join("identity"), "text").unwrap();
+    let node = Node::open(&disk, &[build_config(&store)]);
+    record_legacy_progress(&node, "text");
+    node.run_tasks_during(|| node.wait_for_publication());
+    list_objects(&store, "log").iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    // The node has no counter at the `url` of the copy.
+    (copy_store(&store), disk)
+}
+
 #[test]
 fn an_old_copy_is_recognized_at_the_first_start_after_release_0_6() {
-    let (server, (disk, frontier)) = (Server::default(), create_disk(SUBTREE_LENGTH, build_entry));
-    let configs = [server.add_endpoint("s3://bucket")];
-    server.0.lock().objects.insert("/bucket/identity".into(), "text".into());
-    let node = open_pruning_node(&disk, &configs, Path::new("/dev"));
-    let key = handoff_crypto::hash_parts(&[&record_legacy_progress(&node, "text").0, &[0]]);
-    let progress = (vec![0..1u64; 1], frontier.compute_root(), 0u64);
-    handoff_storage::StoreCatalog::new(&node.storage).write_progress(key, &progress).unwrap();
+    let (store, disk) = create_legacy_store(2);
+    assert!(has_old_copy(&disk, &[build_config(&store)]), "two subtrees are missing");
+
+    let (store, disk) = create_legacy_store(1);
+    Node::open(&disk, &[build_config(&store)]).prune_subtrees(1);
+    assert!(has_old_copy(&disk, &[build_config(&store)]), "a pruned subtree is missing");
+
+    let (store, disk) = create_legacy_store(0);
+    let node = Node::open(&disk, &[build_config(&store)]);
+    let key = handoff_crypto::hash_parts(&[&record_legacy_progress(&node, "text").0, b"epochs"]);
+    let hash = Hash([1; 32]);
+    let record = EpochRecord { handoff: None, validator_set_hash: hash, transcript_hash: hash };
+    StoreCatalog::new(&node.storage).write_progress(key, &Some((Epoch(0), record))).unwrap();
+    drop(node);
+    assert!(has_old_copy(&disk, &[build_config(&store)]), "an epoch is missing");
+}
+
+#[test]
+fn a_subtree_that_is_missing_at_the_first_start_after_release_0_6_is_repaired() {
+    let (store, disk) = create_legacy_store(1);
+    let node = Node::open(&disk, &[build_config(&store)]);
     node.run_tasks_during(|| {
-        wait_until(|| node.get_report(0).is_reachable || node.get_report(0).status.error.is_some());
-        assert!(node.get_report(0).status.error.is_some_and(|error| error.contains("an old copy")));
+        wait_until(|| {
+            assert_eq!(node.get_report(0).status.error, None);
+            list_objects(&store, "log").len() == 1
+        });
     });
 }
 

@@ -79,6 +79,10 @@ impl Server {
                 state.objects.insert(key.into(), body);
                 (200, Vec::new())
             }
+            ("DELETE", ..) => {
+                state.objects.remove(key);
+                (204, Vec::new())
+            }
             (_, _, None) => (404, Vec::new()),
             (_, _, Some(bytes)) => match find_header("range: bytes=") {
                 None => (200, bytes.clone()),
