@@ -1,10 +1,10 @@
 //! Broadcasts whose parity shards travel on request, delivered through real assemblers.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use handoff_dissemination::{Assembler, Broadcast, Event, Shard, assign_relays, plan_broadcast};
-use handoff_types::{Hash, PublicKey, compute_transfer_time};
+use handoff_types::{Hash, PublicKey, Randomness, compute_transfer_time};
 
 const BLOCK_HASH: Hash = Hash([7; 32]);
 const LEADER: PublicKey = PublicKey([255; 32]);
@@ -167,4 +167,49 @@ fn a_node_on_a_slow_link_requests_nothing_while_its_shards_arrive() {
         assembler.add_shard(LEADER, shard, now);
     }
     assert!(matches!(assembler.pop_event(), Some(Event::PayloadAvailable { .. })));
+}
+
+#[test]
+fn no_plan_and_no_order_of_requests_makes_a_relay_send_a_copy_twice() {
+    let Broadcast { manifest, shards, .. } =
+        plan_broadcast(BLOCK_HASH, vec![1; 256 << 10], &[], None);
+    for seed in 0..200 {
+        let mut randomness = Randomness::from_seed(seed);
+        let mut sample_below = |limit| randomness.sample_index(limit);
+        // A faulty leader may list a node several times.
+        let key_count = 2 + sample_below(100);
+        let mut localities = vec![Vec::new(); 1 + sample_below(4)];
+        for members in &mut localities {
+            let length = sample_below(15);
+            members.extend((0..length).map(|_| PublicKey([sample_below(key_count) as u8; 32])));
+        }
+        let members = [localities.concat(), vec![LEADER]].concat();
+        let own = members[sample_below(members.len())];
+        let assignment = assign_relays(256 << 10, &localities, Some(sample_below(5)));
+        let roles = assignment.select_roles(|identity| *identity == own, true);
+        let (mut assembler, mut now) = (Assembler::default(), Duration::ZERO);
+        assembler.begin_assembly(BLOCK_HASH, manifest.clone(), roles, now);
+        for _ in 0..100 {
+            now += Duration::from_millis(sample_below(8) as u64);
+            match sample_below(8) {
+                0 => assembler.add_shard(LEADER, shards[sample_below(12)].1.clone(), now),
+                1 => _ = assembler.request_overdue_parity(now),
+                _ => {
+                    let sender = members[sample_below(members.len())];
+                    assembler.serve_request(&sender, &BLOCK_HASH, 6 + sample_below(8) as u8);
+                }
+            }
+        }
+        let (mut copies, mut request_count) = (BTreeSet::new(), 0);
+        while let Some(event) = assembler.pop_event() {
+            request_count += usize::from(matches!(event, Event::Request { .. }));
+            if let Event::Relay { recipients, shard } = event {
+                assert!(
+                    recipients.iter().all(|key| copies.insert((shard.index, *key))),
+                    "seed {seed}"
+                );
+            }
+        }
+        assert!(request_count <= 2 * PARITY_SHARD_COUNT, "seed {seed}");
+    }
 }
