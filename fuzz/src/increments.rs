@@ -37,7 +37,7 @@ pub fn check_increment(input: &[u8]) {
         *part = bytes.to_vec();
         let [base, increment] = [Vec::from_iter(GENESIS_STATE.encode_chunks()), parts]
             .map(|parts| parts.into_iter().map(wrap_part));
-        let load_chain = || Chain::from_increments::<Ledger, _>(base, vec![increment]);
+        let load_chain = || Chain::from_increments::<Ledger, _>(base, vec![increment], None);
         if let Ok(chain) = limit_allocation(bytes, load_chain) {
             let is_same_state = chain.compute_checkpoint() == CHAIN.ledger.compute_checkpoint();
             assert!(index == 1 || is_same_state, "part {index} changed the state");

@@ -8,10 +8,12 @@ use handoff_types::{DecodeError, EpochState, Hash, Height};
 
 use crate::application::Restorer;
 use crate::bucket::Bucket;
+use crate::chunk_spiller::ChunkSpiller;
 use crate::snapshot::EndedEpochs;
 use crate::{
     Application, ApplicationChunks, Chain, Chunk, ChunkId, ChunkVerifier, ChunkVersion, Manifest,
-    PageFingerprints, SNAPSHOT_FORMAT_VERSION, Snapshot, StoredChunk, map_in_parallel,
+    PageFingerprints, SNAPSHOT_FORMAT_VERSION, Snapshot, SpillDirectory, StoredChunk,
+    map_in_parallel,
 };
 
 /// An estimate, from which the number of threads follows.
@@ -46,6 +48,7 @@ pub struct SnapshotBuilder {
     restorer: Restorer,
     /// The application of a local state, whose derived data the result may share.
     local_application: Option<Box<dyn Application>>,
+    spiller: Option<ChunkSpiller>,
 }
 
 impl SnapshotBuilder {
@@ -57,7 +60,12 @@ impl SnapshotBuilder {
 
     pub(crate) fn with_restorer(manifest: Manifest, restorer: Restorer) -> Self {
         let (chunks, outdated) = Default::default();
-        Self { manifest, chunks, outdated, restorer, local_application: None }
+        Self { manifest, chunks, outdated, restorer, local_application: None, spiller: None }
+    }
+
+    /// Keeps a large replay window in `directory` as its chunks arrive.
+    pub fn with_spilling(self, directory: Option<Arc<dyn SpillDirectory>>) -> Self {
+        Self { spiller: directory.map(ChunkSpiller::new), ..self }
     }
 
     pub fn get_manifest(&self) -> &Manifest {
@@ -140,6 +148,8 @@ impl SnapshotBuilder {
 
     /// The manifest may have been replaced since the creation of the chunk's verifier.
     pub fn insert_chunk(&mut self, ChunkVersion { id, height, chunk }: ChunkVersion) {
+        // After an error the window stays in memory, and the running node reports the cause.
+        self.spiller.take_if(|spiller| spiller.spill_chunk(&chunk).is_err());
         self.insert_version(id, height, chunk);
     }
 

@@ -6,6 +6,7 @@
 //! skips the expired part of the replay window.
 
 use std::fmt::Display;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_types::{decode, encode};
@@ -13,6 +14,7 @@ use handoff_types::{decode, encode};
 use crate::application::Restorer;
 use crate::{
     Application, Chain, Chunk, ChunkId, Manifest, Snapshot, SnapshotBuilder, SnapshotError,
+    SpillDirectory,
 };
 
 /// A load holds one batch of each increment.
@@ -215,7 +217,7 @@ impl Chain {
             let part = part.map(Some).map_err(|error| SnapshotError::Read(error.to_string()));
             Box::new(move || part)
         });
-        Self::from_increments::<A, _>(parts, Vec::new())
+        Self::from_increments::<A, _>(parts, Vec::new(), None)
     }
 
     /// Like [`Chain::from_chunks`] for `base`, followed by consecutive results of
@@ -223,6 +225,7 @@ impl Chain {
     pub fn from_increments<'a, A: Application, P: Iterator<Item = PartReader<'a>>>(
         base: P,
         increments: Vec<P>,
+        spill_directory: Option<Arc<dyn SpillDirectory>>,
     ) -> Result<Self, SnapshotError> {
         let mut base = BaseReader::new(base)?;
         let mut increments =
@@ -231,7 +234,8 @@ impl Chain {
             Some(last) => last.read_manifest()?,
             None => base.manifest.clone(),
         };
-        let mut builder = SnapshotBuilder::with_restorer(manifest, Restorer::new::<A>());
+        let mut builder = SnapshotBuilder::with_restorer(manifest, Restorer::new::<A>())
+            .with_spilling(spill_directory);
         let mut difference_bytes = 0;
         builder.load_chunks(|id| {
             let (mut read_base, mut content) = (Some(base.locate_content(id)), Vec::new());

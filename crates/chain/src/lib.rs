@@ -11,6 +11,7 @@ mod buffered_vector;
 mod builder;
 mod chain;
 mod chunk;
+mod chunk_spiller;
 mod compact_index;
 mod difference;
 mod fingerprints;
@@ -39,6 +40,7 @@ pub use buffered_vector::{Buffered, BufferedTable, BufferedVector, PersistentVec
 pub use builder::{SnapshotBuilder, SnapshotError};
 pub use chain::{Chain, ExecutedBlock};
 pub use chunk::{Chunk, ChunkId, Storable};
+pub use chunk_spiller::SpillDirectory;
 pub use fingerprints::PageFingerprints;
 pub use handoff_epoch::Reachability;
 pub use increment::{ChunkChange, PartReader, StoredChunk};

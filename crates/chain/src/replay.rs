@@ -20,7 +20,7 @@ const MIN_BUCKET_WIDTH_MS: u64 = 1000;
 /// Bounds the manifest on chains with a long `max_expiry_ms`.
 const MAX_BUCKET_COUNT: u64 = 300;
 /// 16 MiB. A smaller window never leaves the memory.
-const MIN_SPILLED_SEGMENT_COUNT: usize = 200;
+pub const MIN_SPILLED_SEGMENT_COUNT: usize = 200;
 
 /// Keyed by expiry time divided by the bucket width.
 pub type Buckets = Arc<BTreeMap<u64, Arc<Bucket>>>;

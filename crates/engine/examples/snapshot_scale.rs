@@ -115,7 +115,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     drop((actors, chain));
     for _ in 0..3 {
         let started_at = Instant::now();
-        let loaded = load_snapshot::<Ledger>(&storage, &genesis)?.ok_or("no snapshot loads")?;
+        let loaded =
+            load_snapshot::<Ledger>(&storage, &genesis, None)?.ok_or("no snapshot loads")?;
         println!("loaded {} files in {:.2?}", loaded.files.len(), started_at.elapsed());
         assert_eq!(loaded.chain.compute_checkpoint(), expected);
     }

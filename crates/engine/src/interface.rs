@@ -280,6 +280,8 @@ pub struct Options {
     pub archives: Archives,
     /// The runner publishes the log to these stores, and they count toward pruning.
     pub stores: Option<Arc<dyn handoff_sync::ObjectStores>>,
+    /// Holds the large replay window of a state that is being loaded or downloaded.
+    pub spill_directory: Option<Arc<dyn handoff_chain::SpillDirectory>>,
     /// A snapshot is written to disk before this many transactions follow the last. A block
     /// counts as 20.
     pub snapshot_interval: u64,
@@ -313,6 +315,7 @@ impl Default for Options {
             retained_log_entries: None,
             archives: Archives::SeedsOrValidators(Vec::new()),
             stores: None,
+            spill_directory: None,
             snapshot_interval: 500_000,
             avoids_opening_balances: false,
             trusted_hash: None,

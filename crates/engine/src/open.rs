@@ -59,7 +59,8 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     }
     let snapshot_interval = setup.options.snapshot_interval;
     let mut archive = Archive::new(storage.clone(), snapshot_interval, setup.randomness.fork());
-    let loaded = load_snapshot::<A>(&storage, setup.genesis)?;
+    let loaded =
+        load_snapshot::<A>(&storage, setup.genesis, setup.options.spill_directory.as_ref())?;
     let snapshots = SnapshotWriter::new(storage.clone(), loaded.as_ref());
     let offer = loaded.as_ref().map(LoadedSnapshot::build_offer);
     let mut checkpoints = ReplayedCheckpoints::new(offer, recovered.checkpoint);
@@ -203,7 +204,7 @@ pub fn read_chain<A: Application>(
     load_balances: LoadBalances,
     randomness: &mut Randomness,
 ) -> Result<Chain, EngineError> {
-    let mut chain = match load_snapshot::<A>(storage, genesis)? {
+    let mut chain = match load_snapshot::<A>(storage, genesis, None)? {
         Some(loaded) => loaded.chain,
         None => load_genesis::<A>(genesis, load_balances, randomness)?,
     };
@@ -221,7 +222,7 @@ pub fn read_states<A: Application>(
     journaled: Option<(SignedCheckpoint, Hash)>,
     randomness: &mut Randomness,
 ) -> Result<(Chain, Option<Snapshot>), EngineError> {
-    let mut chain = match load_snapshot::<A>(storage, genesis)? {
+    let mut chain = match load_snapshot::<A>(storage, genesis, None)? {
         Some(loaded) => loaded.chain,
         None if allows_placeholder && !has_first_block(storage)? => {
             create_placeholder::<A>(genesis, randomness)?

@@ -1,8 +1,9 @@
 //! Loading the newest intact snapshot: a base and its increments.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use handoff_chain::{Application, Chain, PartReader, Snapshot, SnapshotError};
+use handoff_chain::{Application, Chain, PartReader, Snapshot, SnapshotError, SpillDirectory};
 use handoff_storage::{SnapshotFile, SnapshotPart, SnapshotReader, Storage, StorageError};
 use handoff_types::{Genesis, SignedCheckpoint, decode};
 
@@ -43,6 +44,7 @@ fn iter_parts(
 pub fn load_snapshot<A: Application>(
     storage: &Storage,
     genesis: &Genesis,
+    spill_directory: Option<&Arc<dyn SpillDirectory>>,
 ) -> Result<Option<LoadedSnapshot>, EngineError> {
     let mut heights = storage.snapshots.list_heights()?;
     while let Some(&height) = heights.last() {
@@ -55,7 +57,7 @@ pub fn load_snapshot<A: Application>(
         // Without a read error, any file can be the cause, so only the base gets another attempt.
         let suspect_index = usize::from(readers[0].previous_height.is_none() && readers.len() > 1);
         let damaged_height = AtomicU64::new(readers[suspect_index].description.height.0);
-        match load_files::<A>(readers, &damaged_height) {
+        match load_files::<A>(readers, &damaged_height, spill_directory.cloned()) {
             Ok(loaded) => {
                 let (stored, configured) =
                     (loaded.chain.get_genesis_hash(), genesis.compute_hash());
@@ -78,6 +80,7 @@ pub fn load_snapshot<A: Application>(
 fn load_files<A: Application>(
     readers: Vec<SnapshotReader>,
     damaged_height: &AtomicU64,
+    spill_directory: Option<Arc<dyn SpillDirectory>>,
 ) -> Result<LoadedSnapshot, SnapshotError> {
     if let Some(height) = readers[0].previous_height {
         return Err(SnapshotError::Read(format!("the file of height {height} is missing")));
@@ -91,6 +94,6 @@ fn load_files<A: Application>(
             reader.next().map_or(Ok(None), |read_part| read_part())?.unwrap_or_default();
     }
     let checkpoint = decode(&last_checkpoint)?;
-    let chain = Chain::from_increments::<A, _>(readers.remove(0), readers)?;
+    let chain = Chain::from_increments::<A, _>(readers.remove(0), readers, spill_directory)?;
     Ok(LoadedSnapshot { chain, checkpoint, files })
 }

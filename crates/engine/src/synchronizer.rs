@@ -42,6 +42,7 @@ impl SyncActor {
         }
         synchronizer.set_versions(options.versions);
         synchronizer.set_stores(options.stores.clone());
+        synchronizer.set_spill_directory(options.spill_directory.clone());
         if let Some(retained_log_entries) = options.retained_log_entries {
             let archives = options.archives.clone();
             synchronizer.enable_pruning(PruningPolicy { retained_log_entries, archives });

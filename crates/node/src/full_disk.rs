@@ -50,7 +50,7 @@ pub fn prune_full_disk<A: Application>(
     let load_balances = || read_balances(&config.balances_file).map_err(|error| error.to_string());
     let mut randomness = Randomness::from_os();
     let chain = read_chain::<A>(&storage, genesis, &load_balances, &mut randomness)?;
-    let offer = load_snapshot::<A>(&storage, genesis)?.map(|loaded| loaded.build_offer());
+    let offer = load_snapshot::<A>(&storage, genesis, None)?.map(|loaded| loaded.build_offer());
     let stores = open_stores(config, genesis)?;
     let stored_log =
         stores.clone().map(|stores| create_stored_log(stores, &storage, config, genesis));

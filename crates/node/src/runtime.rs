@@ -44,7 +44,7 @@ use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::participation::ParticipationStore;
 use crate::resources::ResourceMonitor;
-use crate::spiller::run_spiller;
+use crate::spiller::{DataDirectory, run_spiller};
 use crate::stores::{create_stored_log, open_stores};
 use crate::{NodeHandle, http, process};
 
@@ -258,7 +258,8 @@ pub fn run_application_node<A: Application>(
             stored_log.run_tasks(&*node, &Default::default())
         })?;
     }
-    let (spiller_node, data_directory) = (node.clone(), config.data_directory.clone());
+    let (spiller_node, data_directory) =
+        (node.clone(), DataDirectory(config.data_directory.clone()));
     spawn_thread("spiller".into(), &failures, move || run_spiller(&spiller_node, &data_directory))?;
     let writer_node = node.clone();
     let participation_thread = spawn_thread("participation".into(), &failures, move || {
@@ -408,6 +409,7 @@ fn load_engine<A: Application>(
             retained_log_entries: config.retained_log_entries,
             archives: select_archives(config),
             stores: stores.map(|stores| stores as _),
+            spill_directory: Some(Arc::new(DataDirectory(config.data_directory.clone()))),
             snapshot_interval: config.limits.snapshot_interval,
             avoids_opening_balances: crate::files::is_absent_or_large(&config.balances_file),
         },

@@ -10,9 +10,10 @@
 //! After a long page or a snapshot, the [`BlockPipeline`] fetches the remaining blocks. Its requests get
 //! no offer, so a node that gains on the chain installs no further snapshot.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_chain::{Manifest, SnapshotBuilder, SnapshotError};
+use handoff_chain::{Manifest, SnapshotBuilder, SnapshotError, SpillDirectory};
 use handoff_storage::History;
 use handoff_types::*;
 
@@ -60,6 +61,7 @@ enum State {
 
 pub struct CatchUp {
     pub resources: DownloadResources,
+    pub spill_directory: Option<Arc<dyn SpillDirectory>>,
     state: State,
     is_request_due: bool,
     /// The last peer that claimed to be ahead. Usually the leader, so others are asked first.
@@ -85,6 +87,7 @@ impl CatchUp {
     pub fn new(history: History) -> Self {
         Self {
             resources: DownloadResources { history, stores: None, max_thread_count: 0 },
+            spill_directory: None,
             state: State::Idle,
             is_request_due: false,
             claimant: None,
@@ -444,7 +447,11 @@ impl CatchUp {
         };
         let (mut builder, late_chunks) = match self.stalled_download.take() {
             Some(download) => download.replace_manifest(manifest, requests),
-            None => (SnapshotBuilder::new(manifest, &local.snapshot), LateChunks::default()),
+            None => (
+                SnapshotBuilder::new(manifest, &local.snapshot)
+                    .with_spilling(self.spill_directory.clone()),
+                LateChunks::default(),
+            ),
         };
         builder.reuse_snapshot(&local.snapshot);
         self.offering_peer = Some(peer);

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_chain::{Chain, Snapshot};
+use handoff_chain::{Chain, Snapshot, SpillDirectory};
 use handoff_signer::Keyring;
 use handoff_storage::{Storage, StorageError};
 use handoff_types::*;
@@ -168,6 +168,11 @@ impl Synchronizer {
     pub fn set_stores(&mut self, stores: Option<Arc<dyn ObjectStores>>) {
         self.catch_up.resources.stores.clone_from(&stores);
         self.stores = stores;
+    }
+
+    /// Lets a download keep a large replay window in `directory`.
+    pub fn set_spill_directory(&mut self, directory: Option<Arc<dyn SpillDirectory>>) {
+        self.catch_up.spill_directory = directory;
     }
 
     /// Makes this node prune its log. It then confirms nothing as an archive, and validators that

@@ -85,7 +85,7 @@ impl Writer {
     /// Returns the checkpoint of the state that a start would load, and the number of its files.
     fn load_state(&self, disk: &MemoryDisk) -> Option<(Checkpoint, usize)> {
         let (storage, _) = Storage::open(Arc::new(disk.deep_copy())).unwrap();
-        let loaded = load_snapshot::<Ledger>(&storage, &self.chain.genesis).unwrap()?;
+        let loaded = load_snapshot::<Ledger>(&storage, &self.chain.genesis, None).unwrap()?;
         assert_eq!(loaded.chain.compute_checkpoint(), loaded.checkpoint.checkpoint);
         Some((loaded.checkpoint.checkpoint, loaded.files.len()))
     }
