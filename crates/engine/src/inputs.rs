@@ -171,6 +171,8 @@ pub enum SyncInput {
         peer_ahead: Option<PublicKey>,
         /// The replica holds the committed blocks from this height on.
         first_held_height: Option<Height>,
+        /// What the synchronizer has supplied is executing, or waits for the executor or the disk.
+        is_busy: bool,
     },
     /// What the commit path needs of this node's capacity, whenever that changes.
     Load {

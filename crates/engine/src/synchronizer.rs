@@ -77,9 +77,10 @@ impl Actor for SyncActor {
             SyncInput::Message { peer, bytes } => {
                 synchronizer.handle_message(&peer, &bytes, host.get_time(), host)?;
             }
-            SyncInput::Progress { epoch_state, head, peer_ahead, first_held_height } => {
+            SyncInput::Progress { epoch_state, head, peer_ahead, first_held_height, is_busy } => {
                 synchronizer.update_head(&epoch_state, head, peer_ahead);
                 synchronizer.set_first_held_height(first_held_height);
+                synchronizer.set_replica_busy(is_busy);
             }
             SyncInput::Load { is_loaded_proposer, has_backlog } => {
                 synchronizer.set_load(is_loaded_proposer, has_backlog)

@@ -28,13 +28,15 @@ const MIN_PAGES_PER_WINDOW: usize = 4;
 const MAX_PAGE_BYTES: usize = BLOCK_PAGE_BYTES / 2;
 /// Limits the requested and the received pages, whatever their peers put in them.
 const MAX_PAGE_COUNT: usize = MAX_WINDOW_BYTES / MAX_PAGE_BYTES;
+/// The weight of the earlier pages in the mean size of a block.
+const AVERAGED_BLOCK_COUNT: usize = 8;
 /// The replica executes one page and holds the next, so it never waits for this thread.
 const MAX_POSTED_COUNT: usize = 2;
 /// Few connections keep their congestion windows, and no peer serves more than a part of the chain's rate.
 const MAX_SOURCE_COUNT: usize = 4;
 /// After this many peers have lacked the next block, a snapshot is the likelier remedy.
 const MAX_REFUSAL_COUNT: usize = 8;
-/// How long the replica may take for a page before its peer counts as failed.
+/// How long the replica may take for a page before its peer counts as failed, unless it is executing.
 const APPLY_TIMEOUT: Duration = Duration::from_millis(250);
 const APPLY_TIMEOUT_PER_TRANSACTION: Duration = Duration::from_micros(20);
 const INSTALLATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -67,6 +69,8 @@ pub struct BlockPipeline {
     claimed_height: Height,
     /// The replica holds the committed blocks from this height on.
     pub first_held_height: Option<Height>,
+    /// Whether the replica has accepted a page, or waits for its executor or its disk.
+    pub is_replica_busy: bool,
     sources: Vec<PublicKey>,
     /// The peers to try before a sample.
     candidates: Vec<PublicKey>,
@@ -75,7 +79,7 @@ pub struct BlockPipeline {
     window_bytes: usize,
     /// When the newest request with a prompt page was sent.
     prompt_request_at: Option<Duration>,
-    /// The mean size of the last page's blocks.
+    /// A moving average of the blocks' sizes, or 1 if it is unknown.
     block_bytes: usize,
 }
 
@@ -92,6 +96,7 @@ impl BlockPipeline {
             has_progressed: false,
             claimed_height: Height(0),
             first_held_height: None,
+            is_replica_busy: false,
             sources: Vec::new(),
             candidates: Vec::new(),
             refusals: BTreeSet::new(),
@@ -136,8 +141,11 @@ impl BlockPipeline {
         let last_height = blocks.last().expect("a page has a block").header.height;
         let transaction_count: usize =
             blocks.iter().map(|block| block.payload.transactions.len()).sum();
+        // Full and empty blocks alternate, so a page of few blocks says little.
+        let earlier_count = if self.block_bytes > 1 { AVERAGED_BLOCK_COUNT } else { 0 };
+        let byte_count = blocks.iter().map(Block::count_bytes).sum::<usize>();
         self.block_bytes =
-            blocks.iter().map(Block::count_bytes).sum::<usize>().div_ceil(blocks.len());
+            (earlier_count * self.block_bytes + byte_count).div_ceil(earlier_count + blocks.len());
         let timeout = APPLY_TIMEOUT + APPLY_TIMEOUT_PER_TRANSACTION * transaction_count as u32;
         self.push_posted(PostedPage { peer: Some(peer), last_height, timeout }, now);
         SyncEvent::Blocks(page)
@@ -174,7 +182,7 @@ impl BlockPipeline {
         requests: &mut Requests,
         now: Duration,
     ) -> bool {
-        let Request::BlockRange { from, count, .. } = sent.request else { return false };
+        let Request::BlockRange { from, count, max_bytes, .. } = sent.request else { return false };
         let next_height = self.get_next_height(local);
         let range = match response {
             Response::BlockRange(range) if (1..=count as usize).contains(&range.blocks.len()) => {
@@ -203,7 +211,10 @@ impl BlockPipeline {
         self.window_bytes = (window_bytes as usize).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         self.prompt_request_at = self.prompt_request_at.max(is_prompt.then_some(sent.sent_at));
         // Otherwise a peer could keep its slot with late or tiny pages.
-        if !is_prompt || 2 * range.blocks.len() < count as usize {
+        if !is_prompt
+            || (2 * range.blocks.len() < count as usize
+                && 8 * sent.response_bytes < max_bytes as usize)
+        {
             self.sources.retain(|source| *source != sent.peer);
         }
         self.claimed_height = self.claimed_height.max(range.last_height);
@@ -238,7 +249,7 @@ impl BlockPipeline {
         context: &mut Context,
     ) -> PipelineState {
         let now = context.now.monotonic;
-        if self.progress.0 != local.head.height {
+        if self.progress.0 != local.head.height || self.is_replica_busy {
             self.progress = (local.head.height, now);
         }
         while let Some(page) =

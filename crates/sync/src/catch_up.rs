@@ -536,6 +536,8 @@ impl CatchUp {
                 (download.received_bytes, download.builder.get_missing_count());
             tracing::info!(%height, byte_count, missing_count, "no peer serves the snapshot any longer");
             self.stalled_download = Some(download);
+            // Any number of peers without stake could repeat the outdated offer.
+            self.preferred_peer = requests.sample_peer(|peer| !local.is_validator(peer), context);
             self.restart_attempt();
         }
     }

@@ -211,6 +211,12 @@ impl Download {
         loads
     }
 
+    /// Whether a peer lacks the snapshot, and no other has delivered for a while before `time`. Requests
+    /// from then on do not prolong the download, since their peers may only pretend to be busy.
+    fn is_outdated_at(&self, time: Duration) -> bool {
+        !self.refusals.is_empty() && time >= self.last_progress_at + STALL_TIMEOUT
+    }
+
     /// Fills the window. Returns `false` if the download has stalled and needs a newer offer.
     pub fn request_chunks(&mut self, requests: &mut Requests, context: &mut Context) -> bool {
         let height = self.get_height();
@@ -218,7 +224,7 @@ impl Download {
         let mut timely_count = self.pool.count_pending();
         for sent in requests.iter_pending() {
             let Request::Chunk { id, .. } = sent.request else { continue };
-            timely_count += usize::from(!sent.has_timed_out);
+            timely_count += usize::from(!sent.has_timed_out && !self.is_outdated_at(sent.sent_at));
             match !sent.has_timed_out || self.late_chunks.is_in_transit(sent, context.now.monotonic)
             {
                 true => outstanding.push((id, sent.peer)),
@@ -254,7 +260,7 @@ impl Download {
             });
             let Some((peer, load)) = best else { break };
             *load += 1;
-            timely_count += 1;
+            timely_count += usize::from(!self.is_outdated_at(context.now.monotonic));
             let fingerprints = (!self.whole_chunks.contains(&id))
                 .then(|| self.builder.compute_fingerprints(id, requests.sample_salt()));
             requests.send_chunk_request(*peer, (height, id), fingerprints.flatten(), context);

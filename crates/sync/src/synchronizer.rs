@@ -271,6 +271,11 @@ impl Synchronizer {
         self.catch_up.pipeline.first_held_height = height;
     }
 
+    /// A page that the replica has not applied counts against its peer only while that is not busy.
+    pub fn set_replica_busy(&mut self, is_busy: bool) {
+        self.catch_up.pipeline.is_replica_busy = is_busy;
+    }
+
     /// The leader or a standby of a chain with large blocks serves little. Backfill pauses while the
     /// replica has a backlog of blocks to execute.
     pub fn set_load(&mut self, is_loaded_proposer: bool, has_execution_backlog: bool) {

@@ -7,7 +7,9 @@ use std::num::NonZeroUsize;
 use handoff_chain::Manifest;
 use handoff_epoch::get_trusted_at_ms;
 use handoff_types::*;
-use handoff_verifier::{FormatVersion, TrustedEpoch, TrustedState, VerifyError};
+use handoff_verifier::{
+    FormatVersion, MAX_CLOCK_DRIFT_MS, TrustedEpoch, TrustedState, VerifyError,
+};
 
 use crate::server::HANDOFF_PAGE_LENGTH;
 use crate::{InitialStateOffer, Offer, ProgressEvidence};
@@ -112,6 +114,8 @@ impl TrustChain {
     ) -> Result<(), VerifyError> {
         let first_epoch = self.state.get_latest().epoch.next();
         self.unverified.extend(page);
+        let timestamps = self.unverified.iter().map(|handoff| handoff.statement.timestamp_ms);
+        let now_ms = timestamps.fold(now_ms, advance_time);
         if let Some(hash) = self.awaited_hash {
             self.state = self.state.restore_trust(&self.unverified, hash.statement_hash, now_ms)?;
             self.awaited_hash = None;
@@ -131,6 +135,10 @@ impl TrustChain {
     /// Verifies the handoffs, then the checkpoint, then the manifest.
     pub fn verify_offer(&mut self, offer: &Offer, now_ms: u64) -> Result<(), OfferError> {
         self.verify_handoffs(offer.handoffs.clone(), now_ms)?;
+        let handoff_times = offer.handoffs.iter().map(|handoff| handoff.statement.timestamp_ms);
+        let now_ms = handoff_times
+            .chain([offer.checkpoint.checkpoint.timestamp_ms])
+            .fold(now_ms, advance_time);
         self.state = self.state.verify_checkpoint(&offer.checkpoint, now_ms)?;
         self.evidence.push(ProgressEvidence::Checkpoint(offer.checkpoint.clone()));
         check_manifest(&offer.manifest, &offer.checkpoint.checkpoint)
@@ -146,6 +154,12 @@ impl TrustChain {
         }
         check_manifest(&offer.manifest, &offer.checkpoint)
     }
+}
+
+/// Returns the time at which to verify a proof with `timestamp_ms`. A proof from the future shows that
+/// this node's clock is slow, as a block would. A later time can only make more keys expire.
+fn advance_time(now_ms: u64, timestamp_ms: u64) -> u64 {
+    now_ms.max(timestamp_ms.saturating_sub(MAX_CLOCK_DRIFT_MS))
 }
 
 fn check_manifest(manifest: &[u8], checkpoint: &Checkpoint) -> Result<(), OfferError> {

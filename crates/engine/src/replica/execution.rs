@@ -97,6 +97,16 @@ impl ExecutionQueue {
         self.running.as_ref().map_or(&[], |(_, blocks)| blocks)
     }
 
+    /// Whether the synchronizer's blocks or state are executing, or wait for a job or for the storage.
+    pub fn is_applying_fetched(&self, is_storage_backlogged: bool) -> bool {
+        let is_waiting = self.fetched_chain.is_some()
+            || self.pages.iter().any(|(_, origin, _)| *origin == Origin::Synchronizer);
+        match &self.running {
+            Some((origin, _)) => is_waiting || *origin == Origin::Synchronizer,
+            None => is_waiting && is_storage_backlogged,
+        }
+    }
+
     pub fn has_running_command(&self) -> bool {
         self.get_running_blocks().iter().any(|block| block.payload.command.is_some())
     }

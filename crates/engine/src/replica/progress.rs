@@ -41,6 +41,8 @@ pub(super) struct Progress {
     first_claim_at: Option<Duration>,
     /// The height that each validator has advertised since the last commit.
     claimed_heights: BTreeMap<PublicKey, Height>,
+    /// Whether the synchronizer waits for a further [`SyncInput::Progress`].
+    has_reported_busy: bool,
     /// The fields of the last [`SyncInput::Load`].
     reported_load: (bool, bool),
 }
@@ -151,7 +153,15 @@ impl Replica {
         let claim = advertised.as_ref().filter(|claim| !is_fed(claim) && !has_next_block);
         let peer_ahead = claim.map(|claim| claim.peer);
         let epoch_state = self.get_state().clone();
-        host.post(SyncInput::Progress { epoch_state, head, peer_ahead, first_held_height });
+        let is_busy = self.execution.is_applying_fetched(host.is_storage_backlogged());
+        self.progress.has_reported_busy = is_busy;
+        host.post(SyncInput::Progress {
+            epoch_state,
+            head,
+            peer_ahead,
+            first_held_height,
+            is_busy,
+        });
     }
 
     fn report_load(&mut self, host: &mut dyn Host) {
@@ -171,7 +181,7 @@ impl Replica {
         let is_stalled = self.progress.last_live_commit_at.is_none_or(|at| now >= at + timeout);
         self.report_load(host);
         // The synchronizer may have the next blocks in this node's own journal.
-        if is_stalled || self.progress.advertised.is_some() {
+        if is_stalled || self.progress.advertised.is_some() || self.progress.has_reported_busy {
             self.report_progress(host);
         }
         let max_lag = self.epochs.current.consensus.get_tuning().stall_margin;

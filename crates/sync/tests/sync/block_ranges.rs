@@ -129,3 +129,16 @@ fn a_link_that_takes_ten_seconds_for_a_chunk_carries_few_repetitions() {
     cluster.run_until(100_000, |cluster| cluster.installed_count == 1);
     assert!(chunk_bytes.get() < 2_200_000, "{}", chunk_bytes.get());
 }
+
+#[test]
+fn a_slow_executor_causes_no_repeated_requests() {
+    let mut cluster = build_outdated_download(50, 60, 1000);
+    cluster.run_until(500, |cluster| cluster.installed_count == 1);
+    cluster.execution_delay = std::time::Duration::from_secs(2);
+    cluster.nodes[CLIENT].synchronizer.set_replica_busy(true);
+    let block_bytes = count_bytes(&mut cluster, |response| {
+        matches!(response, Response::Blocks(_) | Response::BlockRange(_))
+    });
+    cluster.run_until(20_000, Cluster::is_client_current);
+    assert!(block_bytes.get() < 60 * 170_000, "{}", block_bytes.get());
+}

@@ -428,3 +428,27 @@ fn a_peer_of_an_older_generation_offers_nothing() {
     assert!(!responses.is_empty());
     assert!(responses.iter().all(|response| matches!(response, Response::Unavailable)));
 }
+
+#[test]
+fn a_peer_that_repeats_an_outdated_offer_and_then_is_busy_delays_a_download_by_seconds() {
+    let mut cluster = Cluster::new(1, 100);
+    cluster.run_epochs(2);
+    let old_offer = std::rc::Rc::new(std::cell::RefCell::new(None));
+    let recorded_offer = old_offer.clone();
+    cluster.fault = Box::new(move |_, response| {
+        recorded_offer.borrow_mut().get_or_insert(response);
+        None
+    });
+    cluster.run_for(200);
+    cluster.run_epochs(2);
+    cluster.run_for(40_000);
+    cluster.nodes[CLIENT] = cluster.create_node(CLIENT, None);
+    let mut old_offer = old_offer.take();
+    assert!(matches!(old_offer, Some(Response::Offer(_))));
+    cluster.fault = Box::new(move |server, response| match response {
+        Response::Offer(_) => old_offer.take().or(Some(response)),
+        _ if server < 2 => Some(Response::Busy),
+        response => Some(response),
+    });
+    cluster.run_until(3000, Cluster::is_client_current);
+}

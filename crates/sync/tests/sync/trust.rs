@@ -147,3 +147,24 @@ fn a_short_page_of_handoffs_is_ignored() {
     cluster.fault = Box::new(|_, response| Some(response));
     cluster.run_until(1000, Cluster::is_client_current);
 }
+
+#[test]
+fn a_node_whose_clock_is_slow_installs_a_snapshot_unless_its_key_had_expired_by_then() {
+    for (idle_ms, expected_count) in [(1_000_000, 1), (5_000_000, 0)] {
+        let parameters = Parameters {
+            trusting_period_ms: 3_600_000,
+            unbonding_period_ms: 7_200_000,
+            ..build_parameters()
+        };
+        let mut cluster = Cluster::with_chain(TestChain::new(100, parameters), 1, 10);
+        let start_ms = cluster.chain.time_ms;
+        cluster.chain.time_ms += idle_ms;
+        for _ in 0..3 {
+            cluster.chain.finish_epoch();
+        }
+        cluster.publish_blocks();
+        cluster.chain.time_ms = start_ms;
+        cluster.run_for(300);
+        assert_eq!(cluster.installed_count, expected_count, "{idle_ms} ms");
+    }
+}
