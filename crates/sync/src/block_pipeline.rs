@@ -329,7 +329,12 @@ impl BlockPipeline {
         let mut pages: Vec<_> =
             outstanding.chain(received).filter(|page| page.1 >= height).collect();
         let page_bytes = MAX_PAGE_BYTES.min(self.window_bytes / MIN_PAGES_PER_WINDOW);
-        let page_length = (page_bytes / self.block_bytes).clamp(1, MAX_RANGE_LENGTH) as u64;
+        // The number of pages is limited, so shorter ones could not fill the largest window.
+        let page_length = match page_bytes {
+            MAX_PAGE_BYTES => page_bytes.div_ceil(self.block_bytes),
+            _ => page_bytes / self.block_bytes,
+        };
+        let page_length = page_length.clamp(1, MAX_RANGE_LENGTH) as u64;
         let window_end =
             Height(height.0.saturating_add(self.window_bytes.div_ceil(self.block_bytes) as u64));
         let (next_height, held_height) =

@@ -102,7 +102,10 @@ impl OrderingCore {
         // Peers serve the oldest blocks as pages. A tree that refused the newest would have gaps instead.
         let tuning = &self.context.tuning;
         let max_bytes = tuning.tree_limit.payload_bytes - tuning.leader_window.payload_bytes / 2;
-        self.tree.remove_compressed_payloads(max_bytes, self.store.get_commit_round());
+        if self.tree.get_size().payload_bytes > max_bytes {
+            // If each new block displaced one, the end of the gap would recede as fast as the chain grows.
+            self.tree.remove_compressed_payloads(max_bytes / 2, self.store.get_commit_round());
+        }
         has_changed
     }
 }

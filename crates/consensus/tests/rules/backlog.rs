@@ -69,7 +69,8 @@ fn a_backlog_stays_compressed_and_commits_a_few_blocks_at_a_time_before_the_next
 }
 
 #[test]
-fn a_full_backlog_keeps_the_newest_blocks() {
-    let (committee, _) = build_backlog(100);
-    assert_eq!(committee.node.get_core().find_first_held_height(), Some(Height(46)));
+fn a_full_backlog_drops_its_older_half_at_once() {
+    let heights = [56, 57, 85, 86]
+        .map(|block_count| build_backlog(block_count).0.node.get_core().find_first_held_height());
+    assert_eq!(heights, [2, 31, 31, 60].map(|height| Some(Height(height))));
 }

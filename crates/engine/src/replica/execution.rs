@@ -58,11 +58,13 @@ pub(super) struct ExecutionQueue {
 
 impl ExecutionQueue {
     /// The page is dropped if a full message from the same variant of `origin` is waiting. It is then
-    /// fetched again.
+    /// fetched again. The synchronizer's pages may each be that large, and two of them may wait.
     pub fn add_page(&mut self, page: CommittedBlocks, origin: Origin) {
         let waiting =
             self.pages.iter().filter(|(_, other, _)| discriminant(other) == discriminant(&origin));
-        if waiting.map(|(.., bytes)| bytes).sum::<usize>() < MAX_REPLICA_MESSAGE_BYTES {
+        if (origin == Origin::Synchronizer && waiting.clone().count() < 2)
+            || waiting.map(|(.., bytes)| bytes).sum::<usize>() < MAX_REPLICA_MESSAGE_BYTES
+        {
             let bytes = get_encoded_size(&page);
             self.pages.push_back((page, origin, bytes));
         }
@@ -415,5 +417,27 @@ impl Replica {
             trusted_hash,
             now.wall_ms,
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use handoff_types::{Barrier, Header, Payload};
+
+    use super::*;
+
+    #[test]
+    fn two_full_pages_of_the_synchronizer_wait_and_one_of_an_upstream() {
+        let barriers = vec![Barrier::default(); MAX_REPLICA_MESSAGE_BYTES / size_of::<Barrier>()];
+        let payload = Payload { barriers, ..Payload::default() }.into();
+        let blocks = vec![Block { header: Header::default(), payload }];
+        let page = CommittedBlocks { blocks, proof: CommitProof::default() };
+        for (origin, expected_count) in
+            [(Origin::Synchronizer, 2), (Origin::Upstream(PublicKey([1; 32])), 1)]
+        {
+            let mut queue = ExecutionQueue::default();
+            (0..3).for_each(|_| queue.add_page(page.clone(), origin));
+            assert_eq!(queue.pages.len(), expected_count);
+        }
     }
 }
