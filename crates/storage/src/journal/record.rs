@@ -83,6 +83,28 @@ mod tests {
     }
 
     #[test]
+    fn a_block_keeps_its_frames_and_no_mutation_panics() {
+        let barriers = vec![handoff_types::Barrier::default(); 100];
+        let payload = handoff_types::Payload { barriers, ..Default::default() };
+        let block = Block { header: Header::default(), payload: payload.into() };
+        let frames = compress_frame(&block.payload.encode_payload());
+        for expected_frames in [None, Some(&frames[..])] {
+            expected_frames.inspect(|frames| block.payload.attach_compressed(frames));
+            let mut body = Vec::new();
+            encode_record(&JournalRecord::Block(block.clone()), &mut body);
+            let payload = decode_block(&body).unwrap().payload;
+            assert_eq!(payload.get_hash(), block.payload.get_hash());
+            assert_eq!(payload.get_compressed(), expected_frames);
+            for bit in 0..8 * body.len() {
+                let mut mutated = body.clone();
+                mutated[bit / 8] ^= 1 << (bit % 8);
+                decode_block(&mutated);
+                assert!(decode_block(&body[..bit / 8]).is_none());
+            }
+        }
+    }
+
+    #[test]
     fn any_frames_within_the_limit_are_decompressed() {
         let two_frames = [compress_frame(&[7; 400]), compress_frame(&[7; 600])].concat();
         let unsized_frame = zstd::stream::encode_all(&[7; 1000][..], 1).unwrap();

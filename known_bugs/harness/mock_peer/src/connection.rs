@@ -16,7 +16,6 @@ const SOURCE_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 const HANDSHAKE_TAG: u16 = 8;
 pub const CONTROL_STREAM: u8 = 0;
 pub const CONSENSUS_STREAM: u8 = 1;
-pub const SYNC_STREAM: u8 = 5;
 /// The message of such a frame consists of encoded fragments.
 pub const RAW_STREAM: u8 = 0xff;
 const PING_TAG: u8 = 0;
