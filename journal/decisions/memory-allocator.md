@@ -58,7 +58,7 @@ Under overload, a node with a peak heap of 164 MB had 276 MiB resident. About tw
 | The same from 48 KiB | 265, 273 | 1.06, 1.09 |
 
 The shared heap saves about as much as three arenas, and has no lock that a thread of low priority could hold: a buffer is a run of bits in one atomic word. It never returns memory, and holds at most
-128 MiB. When it is full, glibc serves the request. Only the `handoff` program installs it, since a library must not choose its user's allocator.
+128 MiB. [It now begins at 16 KiB](cost-of-a-follower.md#one-heap-from-16-kib), and holds 192. When it is full, glibc serves the request. Only the `handoff` program installs it, since a library must not choose its user's allocator.
 
 **The target of 250 MiB is still missed.** The largest parts of the heap's peak were decoded and compressed blocks with 24 MB, the replay window's unspilled ids and its index with 28, the stream and its waiters with 21,
 a standby's copies of proposed items with 10, and the erasure library's table with 8. The program takes 19.
