@@ -65,6 +65,12 @@ The growth costs requests under a lasting overload. These are single runs of `ov
 
 The new client against nodes with the old `retry_after_ms` gained nothing on local processes: 24 s in one run. That run showed that the node had to change too. Later local runs were void, since the nodes got a third of a core each.
 
+Two pairs of those runs killed and restarted all nodes at 10,000/s. The new programs took 19 and 18 s against 11, with 1.6 instead of 6 requests for each transfer. Their leaders had a queue throughout, and they were built
+without the release profile's optimizations, unlike the old ones. So these runs show no gain, and do not exclude a loss.
+
+`failover_benchmark 34 4000 380` without a fault had a p99 of 456 to 482 ms after and 456 to 554 before, in eight pairs. While the process lacked CPU time, the new client had the higher p99 in three of three pairs,
+and then in three of seven with the same seeded pauses for both.
+
 ## On separate machines
 
 One run of `45da64af`, which also has the leader's and the followers' savings of its time, had a normal p99 6.3 s after the cut, with 1.50 requests for each transfer. Blocks carried 100,000 to 120,000/s for 1.8 s under a

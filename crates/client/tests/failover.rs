@@ -34,17 +34,12 @@ async fn submit_sequentially(client: &Client, count: u64) {
     }
 }
 
-/// A stall of this process can make a node silent or slow, so a new client repeats an uneven run.
+/// The nodes send no heartbeats, which a stall of this process would make late.
 #[tokio::test]
 async fn submissions_spread_over_all_nodes() {
-    for _ in 0..5 {
-        let (nodes, client) = start_nodes([COMMIT; 4]).await;
-        submit_sequentially(&client, 40).await;
-        if nodes.iter().all(|node| node.get_submission_count() >= 9) {
-            return;
-        }
-    }
-    panic!("in each of 5 runs, a node got fewer than 9 of 40 submissions");
+    let (nodes, client) = start_nodes([Behavior::HideHeartbeats; 4]).await;
+    submit_sequentially(&client, 40).await;
+    assert!(nodes.iter().all(|node| node.get_submission_count() >= 10));
 }
 
 #[tokio::test]

@@ -192,14 +192,37 @@ impl Pool {
 
 #[cfg(test)]
 mod tests {
+    use handoff_api::Heartbeat;
+    use tokio::time::{Duration, advance};
+
     use super::*;
 
-    #[test]
-    fn a_node_with_a_long_queue_gets_nothing_until_the_others_have_as_much() {
-        // No request is sent to these URLs.
+    /// No request is sent to its nodes.
+    fn create_pool() -> Pool {
         let create_client = |index| NodeClient::new(&format!("http://node{index}.invalid"));
         let mut pool = Pool::new(&mut Randomness::from_seed(1));
         pool.replace_nodes((0..4).flat_map(create_client).collect());
+        pool
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nodes_with_timely_heartbeats_take_turns() {
+        let (mut pool, interval_ms) = (create_pool(), 20);
+        let first_index = pool.next_index;
+        for height in 1..=40 {
+            let (uptime_ms, forwarding_ms) = (height * interval_ms, Some(0));
+            let heartbeat = Heartbeat { uptime_ms, height, interval_ms, forwarding_ms, lag_ms: 0 };
+            pool.nodes.iter().for_each(|node| node.record_heartbeat(heartbeat));
+            let node = pool.select_any(&[]).expect("the pool has nodes");
+            let expected_index = (first_index + height as usize) % pool.nodes.len();
+            assert!(Arc::ptr_eq(&node, &pool.nodes[expected_index]), "at height {height}");
+            advance(Duration::from_millis(interval_ms)).await;
+        }
+    }
+
+    #[test]
+    fn a_node_with_a_long_queue_gets_nothing_until_the_others_have_as_much() {
+        let mut pool = create_pool();
         let busy_node = pool.nodes[0].clone();
         let mut guards = vec![busy_node.start_request(1000, false)];
         for _ in 0..27 {
