@@ -12,9 +12,10 @@
 //! | 1/2 | A voter would follow a claim, and withholds its vote for a block of the leader |
 //! | 3/4 | The leader holds its block back |
 //! | 1 | The first standby claims the term |
-//! | 2 | Without a claim, the leader proposes and the voters vote after all |
-//! | 2, and a round trip | A leader or a first standby that has missed its time waits for the next row's claim |
+//! | 2 | Without a claim, the voters vote after all, and a leader without a second standby proposes |
+//! | 2, and a round trip | A first standby that has missed its time waits for the second |
 //! | 5/2, and a round trip | The second standby claims the term |
+//! | 3, and two round trips | Without a claim, the leader proposes after all |
 //! | 5/2, a round trip to a quorum and a stage timeout | Voters complain |
 
 use std::time::Duration;
@@ -167,7 +168,8 @@ impl Policy<'_> {
     }
 
     /// Postpones a block of the leader or the first standby that is due at `block_at`, if it could cross
-    /// the claim of the second standby at `round_trip`. A leader that has resigned always awaits that claim.
+    /// the claim of the second standby at `round_trip`. A late leader always waits that long, since the
+    /// first standby's claim may be in the queue that has made it late.
     pub fn postpone_contested_block(
         self,
         role: Role,
@@ -175,9 +177,7 @@ impl Policy<'_> {
         round_trip: Duration,
     ) -> Duration {
         let ((due_at, _), margin) = (self.get_takeover_origin(), self.get_takeover_margin());
-        let has_resigned =
-            matches!(role, Role::Leader) && self.monitor.expected_gap == ExpectedGap::Resigned;
-        if block_at <= due_at + 2 * margin + round_trip && !has_resigned {
+        if block_at <= due_at + 2 * margin + round_trip && !matches!(role, Role::Leader) {
             return block_at;
         }
         let claim_delay = 3 * margin + 2 * round_trip + self.condition.get_load_allowance();

@@ -91,8 +91,10 @@ impl Resignation {
         let max_delay = condition.tuning.max_leader_delay;
         let allowance =
             2 * self.previous_leader_delay + compute_transfer_time(2 * condition.block_bytes);
+        // Certificates also take ever longer at the onset of a general shortage, but so do pings.
+        let are_pings_timely = self.get_latest_delay().saturating_sub(allowance) <= max_delay;
         (self.get_persistent_delay().saturating_sub(allowance) > max_delay
-            || self.has_growing_queue(condition))
+            || (are_pings_timely && self.has_growing_queue(condition)))
             && !self.are_peers_slow(max_delay)
     }
 

@@ -108,8 +108,7 @@ fn a_block_that_could_cross_the_claim_of_the_second_standby_waits_for_it() {
         (25, standby, 20, 85, 85),
         (25, standby, 20, 165, 165),
         (25, standby, 20, 166, 245),
-        (25, Role::Leader, 20, 145, 145),
-        (25, Role::Leader, 20, 166, 245),
+        (25, Role::Leader, 20, 145, 245),
         (25, Role::Leader, 20, 300, 300),
         (25, Role::Leader, 10, 166, 225),
         // The voters complain at 275 ms.
