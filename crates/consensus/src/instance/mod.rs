@@ -394,6 +394,11 @@ impl Consensus {
         is_within(self.health[index].active_at, self.condition.get_commit_timeout(), now)
     }
 
+    /// Whether the validator is one of the largest, which hold the first third of the stake.
+    pub fn is_large(&self, index: ValidatorIndex) -> bool {
+        self.planner.is_large(index)
+    }
+
     /// If this node leads, lists the validators that complain or vote past their aggregators, in
     /// ascending order. They may be missing proposals and certificates, and get both directly.
     pub fn list_bypassing_voters(&self, now: Duration) -> Vec<ValidatorIndex> {

@@ -220,7 +220,7 @@ impl RoutePlanner {
         groups
     }
 
-    fn is_large(&self, index: ValidatorIndex) -> bool {
+    pub fn is_large(&self, index: ValidatorIndex) -> bool {
         self.context.validators.sum_stake([index]) > self.max_small_stake
     }
 

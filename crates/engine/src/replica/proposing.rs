@@ -277,6 +277,16 @@ fn list_localities(live: &LiveEpoch, localities: &Localities) -> Vec<Vec<Validat
     groups.into_values().collect()
 }
 
+/// The order in which the members of a locality become relays.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum RelayRank {
+    Preferred,
+    Busy,
+    /// If the largest validators stop, a quorum needs every locality, and each must rebuild its blocks.
+    Large,
+    Inactive,
+}
+
 /// Groups the connected recipients by locality, farthest first, and returns the index of this node's
 /// own. The first members of a locality relay the shards.
 fn group_recipients(
@@ -295,18 +305,24 @@ fn group_recipients(
     let voters = voters.map(|(peer, index)| {
         let is_active = live.consensus.is_active(index, now)
             && host.may_speak_version(&peer, live.state.get_active_version());
-        (peer, is_active && !busy_voters.contains(&index))
+        let rank = match index {
+            _ if !is_active => RelayRank::Inactive,
+            _ if live.consensus.is_large(index) => RelayRank::Large,
+            _ if busy_voters.contains(&index) => RelayRank::Busy,
+            _ => RelayRank::Preferred,
+        };
+        (peer, rank)
     });
     let mut groups = BTreeMap::<_, (Duration, Vec<_>)>::new();
-    for (peer, can_relay) in
-        voters.chain(live.list_non_voters().into_iter().map(|peer| (peer, false)))
+    for (peer, rank) in
+        voters.chain(live.list_non_voters().into_iter().map(|peer| (peer, RelayRank::Inactive)))
     {
         if let Some(round_trip) = host.get_round_trip(&peer) {
             groups
                 .entry(localities.get_anchor(&peer))
                 .or_insert((round_trip, Vec::new()))
                 .1
-                .push((peer, can_relay));
+                .push((peer, rank));
         }
     }
     let mut groups: Vec<_> = groups.into_iter().collect();
@@ -318,17 +334,18 @@ fn group_recipients(
     )
 }
 
-/// Moves the members that can relay to the front, and as few as possible. A relay that keeps its
+/// Moves the preferred members to the front, and as few as possible. A relay that keeps its
 /// index keeps its partners in the other localities, whose connections then stay at full speed.
-fn order_relays(mut members: Vec<(PublicKey, bool)>, round: Round) -> Vec<PublicKey> {
+fn order_relays(mut members: Vec<(PublicKey, RelayRank)>, round: Round) -> Vec<PublicKey> {
     while let (Some(first), Some(last)) = (
-        members.iter().position(|(_, can_relay)| !can_relay),
-        members.iter().rposition(|(_, can_relay)| *can_relay),
+        members.iter().position(|(_, rank)| *rank != RelayRank::Preferred),
+        members.iter().rposition(|(_, rank)| *rank == RelayRank::Preferred),
     ) && first < last
     {
         members.swap(first, last);
     }
-    let relay_count = members.iter().filter(|(_, can_relay)| *can_relay).count();
+    members.sort_by_key(|(_, rank)| *rank);
+    let relay_count = members.partition_point(|(_, rank)| *rank == RelayRank::Preferred);
     if let set_count @ 1.. = (relay_count / MAX_DATA_SHARDS).min(MAX_RELAY_SET_COUNT) {
         let set_index = round.get_index() as usize % set_count;
         members[..set_count * MAX_DATA_SHARDS].rotate_left(set_index * MAX_DATA_SHARDS);

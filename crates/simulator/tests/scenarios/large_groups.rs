@@ -264,3 +264,26 @@ fn a_block_of_12_000_transfers_a_second_travels_compressed_and_needs_no_shards()
     assert_eq!(other_count, 0, "expected no shard and no fetch");
     Ok(())
 }
+
+#[test]
+fn the_largest_validators_relay_no_shards() -> Outcome {
+    const LARGE_COUNT: usize = 4;
+    let stakes = Vec::from_iter((0..32).map(|node| if node < LARGE_COUNT { 3 } else { 1 }));
+    let (mut simulation, _) = start_network_with_stakes(3_600_000, stakes)?;
+    let leader = simulation.find_leader().unwrap();
+    let senders = filter_with_state(&mut simulation, |senders: &mut Vec<_>, packet| {
+        if matches!(packet.content, Content::Consensus(Message::Shard(_))) {
+            senders.push(packet.sender);
+        }
+        Verdict::Deliver
+    });
+    for node in 0..32 {
+        simulation.submit_transfers(node, 100);
+    }
+    simulation.run_for(SECOND / 2)?;
+    assert_eq!(simulation.find_leader(), Some(leader));
+    let mut relays = senders.take();
+    relays.retain(|node| *node != leader);
+    assert!(relays.iter().min() >= Some(&LARGE_COUNT), "found the relays {relays:?}");
+    Ok(())
+}
