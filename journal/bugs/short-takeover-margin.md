@@ -14,8 +14,8 @@ votes end in a timeout with a commit gap of 1.4 to 2 s. The test's one seed had 
 
 **Cost.** The first standby replaces a stopped leader 20 ms later. The figures in `docs/performance.md` for separate machines were measured with 40 ms, and have not been repeated.
 
-**Open.** With 60 ms and the schedule of version 7, `a_leader_that_stalls_in_a_handoff_does_not_split_the_votes_with_its_standby` has no timeout, but one commit gap of 1,085 ms, so a transfer takes 1,428 ms against its limit of 1 s. It passes with
-40 ms, and it passed with 60 ms in 0.6.0. The gap is untraced. I did not search for a margin at which both seeds pass, since that would fix nothing. The test keeps its seed and limits, and is an expected failure.
+With 60 ms and the schedule of version 7, `a_leader_that_stalls_in_a_handoff_does_not_split_the_votes_with_its_standby` then had a commit gap of 1,085 ms. That, and the two timeouts in the table,
+were [blocks that crossed a claim](blocks-that-cross-a-claim.md).
 
 ## A second test that the same change exposed
 
