@@ -66,7 +66,9 @@ impl Consensus {
     fn commit_blocks(&mut self, mut page: CommittedBlocks, now: Duration) -> CommittedBlocks {
         for block in &page.blocks {
             let node = self.core.tree.get_node(&block.header.compute_hash());
-            self.condition.record_committed_block(node.map_or(0, |node| node.payload_bytes));
+            let payload_bytes = node.map_or(0, |node| node.payload_bytes);
+            self.condition.record_committed_block(payload_bytes);
+            self.resignation.record_commit(&self.condition, payload_bytes, now);
         }
         self.core.commit_blocks(&mut page, &mut self.outbox);
         let head = *self.core.get_head();

@@ -39,12 +39,12 @@ impl Consensus {
         let has_standby_streams =
             now >= self.planner.standby_named_at + self.context.tuning.handover_notice;
         let takeovers = &self.leadership.takeovers;
-        let leading_time = now.saturating_sub(takeovers.followed_at.unwrap_or_default());
+        let leading_since = takeovers.followed_at.unwrap_or(self.monitor.term_started_at);
         let is_overloaded = has_standby_streams
             && self.resignation.is_overloaded(
                 &self.condition,
                 takeovers.former_leaders.len(),
-                leading_time,
+                leading_since,
             );
         let is_leaving = self.health[proposal.header.proposer].is_leaving
             && groups.len() > 1

@@ -8,8 +8,8 @@
 //! take ever longer, and much longer than those of the previous leader took from their blocks' arrival.
 //!
 //! Large blocks delay pings on any host, but the time to build a payload shows a host without idle time.
-//! Such a leader resigns even if the previous one was no faster, since its backlog only grows. Each
-//! takeover doubles the time for which the next leader must try, so a general overload causes few.
+//! Every leader is like that under a general overload, and a takeover then costs up to a second of
+//! throughput. So such a leader resigns only if it commits clearly less than the chain recently has.
 
 use std::time::Duration;
 
@@ -20,6 +20,24 @@ use crate::condition::NetworkCondition;
 const SAMPLE_COUNT: usize = 8;
 /// With smaller blocks, the allowance for a leader's link is too short to hide a slow build.
 const MIN_LOADED_BLOCK_BYTES: usize = 128 << 10;
+/// The commit rate is measured in periods of this length. A new leader is slow for about one.
+const RATE_PERIOD: Duration = Duration::from_secs(1);
+/// The peak rate keeps this fraction in each period, so it outlasts a slow leader's term.
+const PEAK_RATE_DECAY: f64 = 0.98;
+/// Above this fraction of the peak rate, a takeover costs more than the standby is likely to gain.
+const MIN_RATE_FRACTION: f64 = 0.85;
+
+/// The committed bytes a second.
+#[derive(Clone, Copy, Default)]
+struct CommitRate {
+    period_started_at: Duration,
+    period_bytes: usize,
+    /// The start and the rate of the last complete period.
+    last_started_at: Duration,
+    last_rate: f64,
+    /// A decaying maximum of the rates that lasted for two periods, which a drained backlog does not.
+    peak_rate: f64,
+}
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Resignation {
@@ -34,6 +52,9 @@ pub(crate) struct Resignation {
     certificate_delays: [Duration; 3],
     /// The last such time under another leader.
     previous_certificate_delay: Duration,
+    commit_rate: CommitRate,
+    /// The number of consecutive periods of `commit_rate` that ended with slow builds.
+    slow_period_count: u32,
 }
 
 impl Resignation {
@@ -98,26 +119,58 @@ impl Resignation {
             && !self.are_peers_slow(max_delay)
     }
 
-    /// Whether this leader lacks the CPU time for the load. It has led for `leading_time`, after
-    /// `takeover_count` takeovers in its term.
-    ///
+    pub fn record_commit(
+        &mut self,
+        condition: &NetworkCondition,
+        payload_bytes: usize,
+        now: Duration,
+    ) {
+        let CommitRate { period_started_at, period_bytes, last_rate, peak_rate, .. } =
+            self.commit_rate;
+        let (duration, period_bytes) =
+            (now.saturating_sub(period_started_at), period_bytes + payload_bytes);
+        if duration < RATE_PERIOD {
+            return self.commit_rate.period_bytes = period_bytes;
+        }
+        let rate = period_bytes as f64 / duration.as_secs_f64();
+        self.commit_rate = CommitRate {
+            period_started_at: now,
+            period_bytes: 0,
+            last_started_at: period_started_at,
+            last_rate: rate,
+            peak_rate: (peak_rate * PEAK_RATE_DECAY).max(rate.min(last_rate)),
+        };
+        self.slow_period_count = if self.has_slow_builds(condition) {
+            self.slow_period_count.saturating_add(1)
+        } else {
+            0
+        };
+    }
+
     /// With idle time, a payload takes a quarter of the limit, or half of it while a backlog drains
     /// (`journal/decisions/faults-at-the-peak.md`).
-    pub fn is_overloaded(
-        &self,
-        condition: &NetworkCondition,
-        takeover_count: usize,
-        leading_time: Duration,
-    ) -> bool {
+    fn has_slow_builds(&self, condition: &NetworkCondition) -> bool {
         let (tuning, block_bytes) = (&condition.tuning, condition.block_bytes);
         let max_delay =
             (tuning.max_leader_delay / 3 * 2).max(compute_transfer_time(block_bytes / 8));
         let slow_count = self.build_delays.iter().filter(|delay| **delay > max_delay).count();
-        let trial_time = tuning.short_term_duration / 2 * ((1 << takeover_count.min(8)) / 2);
-        block_bytes >= MIN_LOADED_BLOCK_BYTES
-            && 4 * slow_count >= 3 * SAMPLE_COUNT
-            && leading_time >= trial_time
-            && !self.are_peers_slow(tuning.max_leader_delay)
+        block_bytes >= MIN_LOADED_BLOCK_BYTES && 4 * slow_count >= 3 * SAMPLE_COUNT
+    }
+
+    /// Whether this leader lacks the CPU time for a rate that the chain has carried. Its first period since
+    /// `leading_since` does not count, and each of the term's `takeover_count` takeovers doubles that time.
+    pub fn is_overloaded(
+        &self,
+        condition: &NetworkCondition,
+        takeover_count: usize,
+        leading_since: Duration,
+    ) -> bool {
+        let CommitRate { last_started_at, last_rate, peak_rate, .. } = self.commit_rate;
+        self.slow_period_count >= 2
+            && self.has_slow_builds(condition)
+            && last_rate < MIN_RATE_FRACTION * peak_rate
+            && last_started_at >= leading_since + RATE_PERIOD * (1 << takeover_count.min(8))
+            && !self.are_peers_slow(condition.tuning.max_leader_delay)
     }
 
     fn are_peers_slow(&self, max_delay: Duration) -> bool {
@@ -161,35 +214,43 @@ mod tests {
         }
     }
 
+    /// Another leader commits 1 MiB every 100 ms for 3 s, and then this one `block_kib`.
     #[test]
-    fn a_loaded_leader_is_overloaded_if_most_builds_are_slow_and_it_has_tried_for_long_enough() {
+    fn a_leader_is_overloaded_if_its_builds_stay_slow_and_it_commits_less_than_the_peak_rate() {
         let tuning = TuningProfile::new(&Parameters::default(), 4, false);
-        for (block_kib, builds_ms, peer_ms, takeover_count, leading_ms, expected) in [
-            (1024, [21, 5, 21, 21, 5, 21, 21, 21], 0, 0, 0, true),
-            (1024, [90, 5, 90, 90, 5, 90, 90, 5], 0, 0, 0, false),
-            (1024, [20; 8], 0, 0, 0, false),
-            (2048, [32; 8], 0, 0, 0, false),
-            (2048, [33; 8], 0, 0, 0, true),
-            (127, [90; 8], 0, 0, 0, false),
-            (1024, [90; 8], 16, 0, 0, false),
-            (1024, [90; 8], 0, 1, 999, false),
-            (1024, [90; 8], 0, 1, 1000, true),
-            (1024, [90; 8], 0, 3, 3999, false),
-            (1024, [90; 8], 0, 3, 4000, true),
+        for (block_kib, builds_ms, peer_ms, takeover_count, expected_ms) in [
+            (800, [21, 5, 21, 21, 5, 21, 21, 21], 0, 0, Some(2000)),
+            (800, [90, 5, 90, 90, 5, 90, 90, 5], 0, 0, None),
+            (800, [20; 8], 0, 0, None),
+            (900, [90; 8], 0, 0, None),
+            (2048, [90; 8], 0, 0, None),
+            (127, [90; 8], 0, 0, None),
+            (500, [90; 8], 16, 0, None),
+            (500, [90; 8], 0, 1, Some(3000)),
+            (500, [90; 8], 0, 2, Some(5000)),
         ] {
             let (mut condition, mut resignation) =
                 (NetworkCondition::new(tuning), Resignation::default());
             condition.block_bytes = block_kib << 10;
-            resignation.record_other_leader(Duration::from_millis(90));
-            for build_ms in builds_ms {
-                resignation.record_build_delay(Duration::from_millis(build_ms));
+            let (interval, leading_since) = (Duration::from_millis(100), Duration::from_secs(3));
+            (1..=30)
+                .for_each(|index| resignation.record_commit(&condition, 1 << 20, index * interval));
+            let actual_ms = (1..=60).find_map(|index| {
+                resignation
+                    .record_build_delay(Duration::from_millis(builds_ms[index as usize % 8]));
                 resignation.record_pong(Duration::ZERO, Duration::from_millis(peer_ms));
-            }
-            let leading_time = Duration::from_millis(leading_ms);
+                resignation.record_commit(
+                    &condition,
+                    block_kib << 10,
+                    leading_since + index * interval,
+                );
+                resignation
+                    .is_overloaded(&condition, takeover_count, leading_since)
+                    .then_some(index * 100)
+            });
             assert_eq!(
-                resignation.is_overloaded(&condition, takeover_count, leading_time),
-                expected,
-                "{builds_ms:?} for {block_kib} KiB, {leading_time:?} after takeover {takeover_count}"
+                actual_ms, expected_ms,
+                "{builds_ms:?} ms for {block_kib} KiB, takeover {takeover_count}"
             );
         }
     }

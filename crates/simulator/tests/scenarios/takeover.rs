@@ -200,9 +200,12 @@ fn a_slow_leader_resigns_unless_its_peers_are_slow_too() -> Outcome {
     Ok(())
 }
 
-/// Offers 40,000 transfers/s for 5 s. From the second second on, the payload actor of the leader, or of
-/// every node, waits up to 100 ms for a core. Returns the takeovers and the timeouts.
-fn count_changes_without_idle_time(is_general: bool) -> Result<(u64, u64), Violation> {
+/// Offers 40,000 transfers/s for 7 s. After 2.5 s, the payload actor of the leader, or of every node,
+/// waits up to `max_delay_ms` for a core. Returns the takeovers and the timeouts.
+fn count_changes_without_idle_time(
+    is_general: bool,
+    max_delay_ms: u64,
+) -> Result<(u64, u64), Violation> {
     let mut config = Config::with_default_parameters(8, vec![1; 4]);
     config.regions = Some("region,a,b\na,2,60\nb,60,2".parse().unwrap());
     let mut simulation = start_configured_network(config)?;
@@ -210,9 +213,9 @@ fn count_changes_without_idle_time(is_general: bool) -> Result<(u64, u64), Viola
     let (leader, nodes) = (simulation.find_leader().unwrap(), list_nodes(&simulation));
     let observer = (leader + 1) % nodes.len();
     let initial_counts = count_changes(&simulation, observer);
-    for step in 0..500 {
-        if step == 100 {
-            let (actor_id, max_delay) = (ActorId::Payload, Duration::from_millis(100));
+    for step in 0..700 {
+        if step == 250 {
+            let (actor_id, max_delay) = (ActorId::Payload, Duration::from_millis(max_delay_ms));
             let slow_nodes = if is_general { &nodes[..] } else { &[leader] };
             let fault = Fault::SlowActor { actor_id, max_delay };
             simulation.inject_fault(slow_nodes, fault, INDEFINITELY)?;
@@ -225,18 +228,14 @@ fn count_changes_without_idle_time(is_general: bool) -> Result<(u64, u64), Viola
 }
 
 #[test]
-fn a_loaded_leader_without_idle_time_resigns() -> Outcome {
-    assert_eq!(count_changes_without_idle_time(false)?, (1, 0));
+fn a_leader_without_idle_time_resigns_if_it_falls_behind() -> Outcome {
+    assert_eq!(count_changes_without_idle_time(false, 300)?, (1, 0));
     Ok(())
 }
 
 #[test]
-fn a_general_lack_of_idle_time_causes_few_takeovers_and_no_timeout() -> Outcome {
-    let (takeover_count, timeout_count) = count_changes_without_idle_time(true)?;
-    assert!(
-        takeover_count <= 3 && timeout_count == 0,
-        "found {takeover_count} and {timeout_count}"
-    );
+fn a_leader_without_idle_time_stays_if_it_carries_the_load() -> Outcome {
+    assert_eq!(count_changes_without_idle_time(true, 100)?, (0, 0));
     Ok(())
 }
 
