@@ -41,7 +41,7 @@ impl Consensus {
                     self.health[sender].is_distrusted |= result.is_err();
                     self.router.record_certificate_copy(sender, &certificate);
                     let signers = &certificate.quorum.votes.signers;
-                    self.record_delivery(sender, certificate.get_round(), signers, now);
+                    self.record_delivery(sender, certificate.get_round(), (signers, true), now);
                 }
                 result?;
             }
@@ -280,7 +280,7 @@ impl Consensus {
             let members = signers.iter().copied().filter(|index| group.members.contains(*index));
             self.health.record_activity(members, now);
         }
-        self.record_delivery(sender, target.round, &votes.signers, now);
+        self.record_delivery(sender, target.round, (&votes.signers, false), now);
         let sum = Contribution::new(&self.context.validators, sender, signers, votes.signature);
         if sum.stake > 0 {
             self.aggregator.add_contribution((&self.core, &self.router), (kind, target), sum);
@@ -293,13 +293,13 @@ impl Consensus {
         &mut self,
         sender: ValidatorIndex,
         round: Round,
-        signers: &Signers,
+        (signers, is_certificate): (&Signers, bool),
         now: Duration,
     ) {
         let lifetime = self.condition.get_commit_timeout();
         if round >= self.core.store.get_commit_round() {
             let is_active = |index| is_within(self.health[index].active_at, lifetime, now);
-            self.planner.record_delivery(sender, signers, is_active);
+            self.planner.record_delivery(sender, (signers, is_certificate), is_active);
         }
     }
 

@@ -58,6 +58,8 @@ struct Assignment {
     named_at: Duration,
     /// The time of the first proposal since the aggregator last delivered most of its group's votes.
     awaited_since: Option<Duration>,
+    /// Whether the group's last delivery lacked the vote of this gateway.
+    has_missed_vote: bool,
 }
 
 pub(crate) struct RoutePlanner {
@@ -105,7 +107,8 @@ impl RoutePlanner {
         standbys: Vec<ValidatorIndex>,
         now: Duration,
     ) {
-        let assign_slot = |slot| Assignment { slot, named_at: now, awaited_since: None };
+        let assign_slot =
+            |slot| Assignment { slot, named_at: now, awaited_since: None, has_missed_vote: false };
         self.assignments =
             slots.into_iter().map(|(index, slot)| (index, assign_slot(slot))).collect();
         self.routing = Routing { standbys, ..Routing::default() };
@@ -116,18 +119,21 @@ impl RoutePlanner {
     pub fn record_delivery(
         &mut self,
         aggregator: ValidatorIndex,
-        signers: &Signers,
+        (signers, is_certificate): (&Signers, bool),
         is_active: impl Fn(ValidatorIndex) -> bool,
     ) {
         if self.assignments.contains_key(&aggregator)
             && let Some(group) = self.routing.find_group(aggregator)
             && !lacks_most_votes(&self.context, group, &is_active, signers)
         {
-            let gateways = group.get_gateways().iter().filter(|index| signers.contains(**index));
-            for index in gateways.chain([&aggregator]) {
-                self.assignments
-                    .entry(*index)
-                    .and_modify(|assignment| assignment.awaited_since = None);
+            for index in group.get_gateways().iter().chain([&aggregator]) {
+                let Some(assignment) = self.assignments.get_mut(index) else { continue };
+                let is_missing = *index != aggregator && !signers.contains(*index);
+                // A certificate may replace a sum, and has only the votes that a quorum needs.
+                if !is_missing || (is_certificate && !assignment.has_missed_vote) {
+                    assignment.awaited_since = None;
+                }
+                assignment.has_missed_vote = is_missing;
             }
             for index in self.context.iter_indices().filter(|index| group.members.contains(*index))
             {
@@ -154,7 +160,12 @@ impl RoutePlanner {
         let is_reported = self.routing.is_reported(VoteKind::Prepare, view.round);
         let previous = std::mem::take(&mut self.assignments);
         for (index, slot) in self.routing.iter_slots() {
-            let new = Assignment { slot, named_at: view.now, awaited_since: None };
+            let new = Assignment {
+                slot,
+                named_at: view.now,
+                awaited_since: None,
+                has_missed_vote: false,
+            };
             let assignment = previous.get(&index).copied().unwrap_or(new);
             let has_turn = is_reported
                 && (self.routing.find_gateway_group(index).is_some()
