@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use handoff_signer::SafetyRules;
-use handoff_types::{Header, Height, Time, ValidatorIndex, VotingRecord, planted_bug};
+use handoff_types::{Header, Height, Round, Time, ValidatorIndex, VotingRecord, planted_bug};
 
 use super::Consensus;
 use crate::leaders::{LeaderFault, LeaderLink, Observation, Policy, Role, Tip};
@@ -71,13 +71,31 @@ impl Consensus {
     }
 
     /// Returns the parent of the tip, while a standby's block may still replace the tip. The leader
-    /// cannot know whether its last proposal has left in time.
+    /// cannot know whether its last proposal has left in time, and may stop before it sends the shards.
     fn find_contested_parent(&self) -> Option<Tip> {
-        let is_contested =
-            self.monitor.held_until.is_some() || self.outbox.is_own(self.leadership.leader);
+        let is_contested = self.monitor.held_until.is_some()
+            || self.outbox.is_own(self.leadership.leader)
+            || self.lacks_tip_payload();
         let tip = self.leadership.tip.filter(|_| is_contested && !self.monitor.awaits_leader())?;
         let (round, hash) = self.core.tree.get_node(&tip.hash)?.get_parent_id();
         Some(Tip { round, hash, height: Height(tip.height.0.checked_sub(1)?) })
+    }
+
+    fn lacks_tip_payload(&self) -> bool {
+        let node = self.leadership.tip.and_then(|tip| self.core.tree.get_node(&tip.hash));
+        node.is_some_and(|node| node.payload.is_none())
+    }
+
+    /// Returns the round of the block with which this node can claim the term. With `can_replace_tip`,
+    /// that block replaces a tip without its payload.
+    fn find_claim_round(&mut self, safety: &SafetyRules, can_replace_tip: bool) -> Option<Round> {
+        let tip = self.leadership.tip;
+        if can_replace_tip && self.lacks_tip_payload() {
+            self.leadership.tip = Some(self.find_contested_parent()?);
+        }
+        let round = self.find_slot(safety).map(|_| self.leadership.get_next_round());
+        self.leadership.tip = tip;
+        round
     }
 
     pub(super) fn is_claim(&self, header: &Header) -> bool {
@@ -143,6 +161,7 @@ impl Consensus {
         };
         let (hold_end, can_take_over) =
             (postpone_block(policy.get_hold_end(now)), policy.can_take_over());
+        let payload_deadline = policy.find_payload_deadline();
         let mut takeover_at = policy.get_takeover_time(role);
         if matches!(role, Role::Standby { rank: 0, .. }) && now >= takeover_at {
             takeover_at = postpone_block(now);
@@ -153,9 +172,13 @@ impl Consensus {
         let claim = match role {
             Role::Leader => return self.monitor.held_until = Some(hold_end),
             Role::Voter => self.leadership.takeovers.claim,
-            Role::Standby { .. } => (self.outbox.own_index)
-                .filter(|_| can_take_over && self.find_slot(safety).is_some())
-                .map(|own_index| (own_index, self.leadership.get_next_round())),
+            Role::Standby { rank, .. } => {
+                // The shards of a large block reach the other localities through the first standby's.
+                let can_replace_tip = payload_deadline
+                    .is_some_and(|at| rank == 0 && self.outbox.poll_deadline(at, now));
+                let round = self.find_claim_round(safety, can_replace_tip);
+                self.outbox.own_index.zip(round).filter(|_| can_take_over)
+            }
         };
         let Some((standby, round)) = claim else { return };
         if let Some(routing) = self.get_routing().filter(|_| self.outbox.is_own(standby)).cloned() {

@@ -186,6 +186,13 @@ impl Policy<'_> {
         block_at.max(due_at + claim_delay.min(max_delay))
     }
 
+    /// Returns when the last block's payload counts as lost with its leader. One that has resigned runs.
+    pub fn find_payload_deadline(self) -> Option<Duration> {
+        matches!(self.monitor.expected_gap, ExpectedGap::Announced(_)).then(|| {
+            self.get_proposal_deadline() + self.get_takeover_margin() + self.get_read_time()
+        })
+    }
+
     /// Returns how long voters wait for a silent leader beyond the time of its standbys.
     fn get_silence_timeout(self) -> Duration {
         (self.condition.commit_round_trip + self.condition.get_stage_timeout())

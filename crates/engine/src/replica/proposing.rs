@@ -175,7 +175,11 @@ impl Replica {
                     (Delivery::Shards { manifest, plan }, shards)
                 }
             };
-        live.inherited_proposal.take().into_iter().for_each(|last| last.send(&aggregators, host));
+        // A claim replaces a block whose shards never left, and that block would only restart the voters' wait.
+        let is_ancestor = |last: &Message| matches!(last, Message::SignedProposal { proposal, .. } if proposal.header.round < header.round);
+        if let Some(last) = live.inherited_proposal.take().filter(is_ancestor) {
+            last.send(&aggregators, host);
+        }
         if let Some(voter) = live.consensus.get_voter().filter(|_| !aggregators.is_empty()) {
             // The relays do not depend on an aggregator, since every locality needs their shards.
             for relay in shards.iter().flat_map(|(relays, _)| relays) {

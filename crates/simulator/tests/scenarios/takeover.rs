@@ -82,6 +82,30 @@ fn the_second_standby_takes_over_if_the_first_pauses_with_the_leader() -> Outcom
 }
 
 #[test]
+fn a_leader_that_stops_between_a_proposal_and_its_shards_is_replaced_without_a_timeout() -> Outcome
+{
+    let mut config = Config::with_default_parameters(1, vec![1; VALIDATOR_COUNT]);
+    config.regions = Some(Regions::load_benchmark());
+    let mut simulation = start_configured_network(config)?;
+    simulation.run_for(5 * SECOND)?;
+    let (leader, mut nodes) = (simulation.find_leader().unwrap(), list_nodes(&simulation));
+    nodes.retain(|node| *node != leader);
+    let (takeover_count, timeout_count) = count_changes(&simulation, nodes[0]);
+    let has_lost_shard = filter_with_state(&mut simulation, move |has_lost: &mut bool, packet| {
+        let is_lost = packet.sender == leader
+            && matches!(packet.content, Content::Consensus(Message::Shard(_)));
+        *has_lost |= is_lost;
+        if is_lost { Verdict::Drop } else { Verdict::Deliver }
+    });
+    simulation.submit_transfers(leader, 1000);
+    simulation.run_until(SECOND, |_| *has_lost_shard.borrow())?;
+    simulation.inject_fault(&[leader], Fault::Pause, INDEFINITELY)?;
+    simulation.check_latency(&nodes, 2 * SECOND, MAX_LATENCY)?;
+    assert_eq!(count_changes(&simulation, nodes[0]), (takeover_count + 1, timeout_count));
+    Ok(())
+}
+
+#[test]
 fn one_paused_aggregator_in_each_region_changes_no_leader() -> Outcome {
     let select_aggregators = |simulation: &Simulation, routing: &Routing| {
         let indices =
