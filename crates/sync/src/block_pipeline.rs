@@ -34,11 +34,15 @@ const AVERAGED_BLOCK_COUNT: usize = 8;
 const MAX_POSTED_COUNT: usize = 2;
 /// Few connections keep their congestion windows, and no peer serves more than a part of the chain's rate.
 const MAX_SOURCE_COUNT: usize = 4;
+/// An estimate of the time to read and to send a page.
+const PAGE_SERVING_TIME: Duration = Duration::from_millis(100);
 /// After this many peers have lacked the next block, a snapshot is the likelier remedy.
 const MAX_REFUSAL_COUNT: usize = 8;
 /// How long the replica may take for a page before its peer counts as failed, unless it is executing.
 const APPLY_TIMEOUT: Duration = Duration::from_millis(250);
 const APPLY_TIMEOUT_PER_TRANSACTION: Duration = Duration::from_micros(20);
+/// In each such interval, the head's timestamp must advance by a tenth more than the clock.
+const GAIN_INTERVAL: Duration = Duration::from_secs(3);
 const INSTALLATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A page, or without `peer` a snapshot, that the replica has yet to apply.
@@ -53,6 +57,8 @@ pub enum PipelineState {
     Running(Option<Duration>),
     /// The replica has every block that the pipeline's peers are known to have, or will supply.
     Finished { has_more: bool },
+    /// The blocks do not arrive faster than the chain grows. The last came from this peer.
+    Outpaced(Option<PublicKey>),
     /// The replica has not applied a page in time.
     Failed,
 }
@@ -65,6 +71,11 @@ pub struct BlockPipeline {
     progress: (Height, Duration),
     /// Whether the replica has applied anything since the pipeline last ended.
     pub has_progressed: bool,
+    /// When the present [`GAIN_INTERVAL`] began, and the head's timestamp then.
+    interval_start: Option<(Duration, u64)>,
+    /// Whether the pipeline has ended as [`PipelineState::Outpaced`], and no page or snapshot has followed.
+    is_outpaced: bool,
+    last_peer: Option<PublicKey>,
     /// The greatest height that a peer claims to have.
     claimed_height: Height,
     /// The replica holds the committed blocks from this height on.
@@ -94,6 +105,9 @@ impl BlockPipeline {
             posted: VecDeque::new(),
             progress: Default::default(),
             has_progressed: false,
+            interval_start: None,
+            is_outpaced: false,
+            last_peer: None,
             claimed_height: Height(0),
             first_held_height: None,
             is_replica_busy: false,
@@ -155,6 +169,7 @@ impl BlockPipeline {
         if self.posted.is_empty() {
             self.progress.1 = now;
         }
+        (self.is_outpaced, self.last_peer) = (false, page.peer);
         self.posted.push_back(page);
     }
 
@@ -173,7 +188,7 @@ impl BlockPipeline {
         }
     }
 
-    /// Returns whether `response` has the next block.
+    /// Returns whether `response` has the next block, and so may replace a request for what follows the head.
     pub fn handle_response(
         &mut self,
         sent: &SentRequest,
@@ -229,7 +244,20 @@ impl BlockPipeline {
                 self.received.pop_last();
             }
         }
-        has_next_block
+        has_next_block && !self.is_outpaced
+    }
+
+    /// Whether an interval has just ended in which the head has not gained on the chain.
+    fn detect_slow_progress(&mut self, local: &LocalState, now: Duration) -> bool {
+        let (started_at, start_ms) =
+            *self.interval_start.get_or_insert((now, local.head.timestamp_ms));
+        let gain = Duration::from_millis(local.head.timestamp_ms.saturating_sub(start_ms));
+        // While the replica has a page, no other peer would help.
+        if now < started_at + GAIN_INTERVAL || !self.posted.is_empty() {
+            return false;
+        }
+        self.interval_start = None;
+        gain < (now - started_at) * 11 / 10
     }
 
     /// Frees the pages that the replica has passed.
@@ -264,6 +292,12 @@ impl BlockPipeline {
             *self = Self { window_bytes: self.window_bytes, ..Self::new() };
             return PipelineState::Failed;
         }
+        if self.detect_slow_progress(local, now) {
+            (self.is_outpaced, self.has_progressed) = (true, false);
+            self.sources.clear();
+            self.refusals.clear();
+            return PipelineState::Outpaced(self.last_peer);
+        }
         self.post_received_pages(local, events, requests, now);
         let max_refusal_count = if is_behind { MAX_REFUSAL_COUNT } else { 1 };
         let is_waiting =
@@ -278,7 +312,7 @@ impl BlockPipeline {
             self.first_held_height.is_some_and(|height| height <= local.head.height.next());
         let has_more =
             self.claimed_height > local.head.height && self.refusals.is_empty() && !is_held;
-        self.has_progressed = false;
+        (self.has_progressed, self.interval_start) = (false, None);
         self.refusals.clear();
         PipelineState::Finished { has_more }
     }
@@ -367,7 +401,8 @@ impl BlockPipeline {
         pages.iter().any(|page| page.2.is_some())
     }
 
-    /// Returns the source with the fewest outstanding pages. It adds one if all have some.
+    /// Returns the source that should deliver first, by its round trip and its outstanding pages. It adds
+    /// one if that source has any.
     fn select_source(
         &mut self,
         count_pages: impl Fn(&PublicKey) -> usize,
@@ -383,8 +418,13 @@ impl BlockPipeline {
         };
         let is_usable = |peer: &PublicKey| !is_excluded(peer) && requests.is_usable(peer, context);
         self.sources.retain(is_usable);
+        let estimate_delay = |peer: &PublicKey| {
+            let round_trip = context.transport.get_round_trip(peer).unwrap_or_default();
+            (round_trip + PAGE_SERVING_TIME) * (count_pages(peer) as u32 + 1)
+        };
+        let best_source = self.sources.iter().copied().min_by_key(estimate_delay);
         if self.sources.len() < MAX_SOURCE_COUNT
-            && self.sources.iter().all(|peer| count_pages(peer) > 0)
+            && best_source.is_none_or(|peer| count_pages(&peer) > 0)
         {
             let mut candidates = std::iter::from_fn(|| self.candidates.pop());
             let peer = candidates.find(|peer| is_usable(peer) && !self.sources.contains(peer));
@@ -392,6 +432,6 @@ impl BlockPipeline {
             let peer = peer.or_else(|| requests.sample_peer(is_known, context));
             self.sources.extend(peer);
         }
-        self.sources.iter().copied().min_by_key(count_pages)
+        self.sources.iter().copied().min_by_key(estimate_delay)
     }
 }

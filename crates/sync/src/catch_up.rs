@@ -164,6 +164,14 @@ impl CatchUp {
                     self.is_request_due = has_more || has_ended_epoch || self.claimant.is_some();
                     self.state = State::Idle;
                 }
+                // Another peer may offer a snapshot, or be a faster source.
+                PipelineState::Outpaced(slow_peer) => {
+                    let is_excluded =
+                        |peer: &_| Some(*peer) == slow_peer || !local.is_validator(peer);
+                    self.preferred_peer = requests.sample_peer(is_excluded, context);
+                    self.max_page_bytes = MIN_PAGE_BYTES;
+                    self.restart_attempt();
+                }
                 PipelineState::Failed => {
                     self.preferred_peer = None;
                     self.restart_attempt();

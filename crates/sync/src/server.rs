@@ -35,6 +35,8 @@ const MAX_BURST: Duration = Duration::from_millis(128);
 const MAX_SOURCE_BURST: Duration = Duration::from_millis(32);
 /// How long an address that has exceeded its part stays without precedence after its last request.
 const MAX_SOURCE_REFILL_DELAY: Duration = Duration::from_secs(1);
+/// The most to which a loaded proposer raises the cost of a response, so no long refusal outlasts its term.
+const MAX_PROPOSER_COST: Duration = Duration::from_secs(1);
 /// What a request costs besides its response.
 const REQUEST_COST_BYTES: usize = 16 << 10;
 
@@ -137,12 +139,14 @@ impl Server {
         context: &Context,
     ) {
         // A single peer gets the whole rate. Many leave half of it to the commit path.
-        let mut share_count = 2 * self.budgets.count_active_budgets() as u32 - 1;
-        if self.is_loaded_proposer {
-            share_count *= context.validators.get_members().len() as u32;
-        }
+        let share_count = 2 * self.budgets.count_active_budgets() as u32 - 1;
         let time_per_byte = get_time_per_byte(&peer.get_identity(), context.transport);
-        self.charge_cost(peer, time_per_byte * byte_count as u32 * share_count, local, context);
+        let mut cost = time_per_byte * byte_count as u32 * share_count;
+        if self.is_loaded_proposer {
+            let validator_count = context.validators.get_members().len() as u32;
+            cost = cost.max(MAX_PROPOSER_COST.min(cost * validator_count));
+        }
+        self.charge_cost(peer, cost, local, context);
     }
 
     /// Charges an admitted query for the `entry_count` entries that it read.

@@ -21,8 +21,8 @@ fn build_outdated_download(round_trip_ms: u64, block_count: u64, transfer_count:
     cluster.run_for(round_trip_ms / 2 + 10);
     for _ in 0..block_count {
         cluster.commit_transfers(transfer_count);
-        // The blocks are 100 ms apart.
-        cluster.chain.time_ms -= 900;
+        // The blocks are 200 ms apart.
+        cluster.chain.time_ms -= 800;
     }
     cluster.publish_blocks();
     cluster
@@ -73,6 +73,7 @@ fn a_slow_link_is_used_fully_after_the_first_page() {
             400 * get_encoded_size(&cluster.chain.history.last().unwrap().0) + (4 << 20);
         let timeout_ms = byte_count * 1000 / (bytes_per_s * 19 / 20);
         cluster.run_until(timeout_ms as u64, Cluster::is_client_current);
+        assert_eq!(cluster.installed_count, 1);
     }
 }
 
@@ -141,4 +142,22 @@ fn a_slow_executor_causes_no_repeated_requests() {
     });
     cluster.run_until(20_000, Cluster::is_client_current);
     assert!(block_bytes.get() < 60 * 170_000, "{}", block_bytes.get());
+}
+
+#[test]
+fn a_snapshot_replaces_the_only_peer_with_the_blocks_if_that_is_slower_than_the_chain() {
+    // That peer sends one block of 200 ms in each round trip.
+    let mut cluster = build_outdated_download(400, 300, 200);
+    cluster.run_until(1000, |cluster| cluster.installed_count == 1);
+    cluster.fault = Box::new(|server, response| match response {
+        Response::BlockRange(_) if server < 3 => Some(Response::Unavailable),
+        Response::BlockRange(mut range) => {
+            range.blocks.truncate(1);
+            Some(Response::BlockRange(range))
+        }
+        response => Some(response),
+    });
+    cluster.run_until(12_000, |cluster| {
+        cluster.get_client_status().stage == SyncStage::FetchingSnapshot
+    });
 }
