@@ -17,6 +17,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Splitting the ledger into epoch, chain and application](decisions/application-boundary.md)
 - [Staking is a module, and the chain takes only proven validators](decisions/application-modules.md)
 - [An application transaction declares its work, and large ones have their own class](decisions/application-transactions.md)
+- [The backlog after an outage](decisions/backlog-after-an-outage.md)
 - [Two upstreams for nodes outside the set](decisions/backup-upstream.md)
 - [The state stays in memory, with balances apart from their accounts](decisions/balance-table.md)
 - [Batches through the leader](decisions/batches-through-the-leader.md)
@@ -39,6 +40,8 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Heartbeats and buffers for 1,000 validators](decisions/constant-cost-heartbeats.md)
 - [The contract stores a root only with a consistency proof](decisions/contract-log-consistency.md)
 - [A cost model for the simulator](decisions/cost-model.md)
+- [What every node pays at the peak](decisions/cost-of-a-follower.md)
+- [The cost of leading at the peak](decisions/cost-of-leading.md)
 - [A cursor names its generation, and one without is generation 0](decisions/cursor-generations.md)
 - [Diagnosing a stopped chain](decisions/diagnosis.md)
 - [A catch-up sends fingerprints of its pages, and a joiner loads no genesis](decisions/differences-in-a-catch-up.md)
@@ -52,6 +55,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [A new genesis must state its fee](decisions/explicit-fee.md)
 - [A client with several nodes requires the genesis hash](decisions/explicit-genesis-hash.md)
 - [The failure path: takeover, redundant aggregators and overload](decisions/failure-path.md)
+- [Leader changes and failed validators at the peak](decisions/faults-at-the-peak.md)
 - [Streams, credits and the inclusion bound](decisions/flow-control.md)
 - [Fuzzing handlers in the state that they expect](decisions/fuzzing.md)
 - [The gate: who deals, who verifies and when](decisions/gate.md)
@@ -64,10 +68,12 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Submissions ahead of reads](decisions/http-scheduling.md)
 - [Snapshots are increments by item, merged at the start](decisions/incremental-snapshots.md)
 - [Running another application on a node](decisions/key-value-application.md)
+- [A node that falls behind at the peak](decisions/lagging-nodes-at-the-peak.md)
 - [Leader faults in the harness, and load from several machines](decisions/leader-faults-and-drivers.md)
 - [Leader placement: scores from committed round trips](decisions/leader-placement.md)
 - [One leader policy, and the causes of timeouts in a handoff](decisions/leader-policy.md)
 - [Stable leaders or rotation](decisions/leaders.md)
+- [Leaving a stopped gateway or a lagging node](decisions/leaving-a-failed-path.md)
 - [The ledger's state: persistent Merkle vectors](decisions/ledger-state.md)
 - [Light clients order histories by generation](decisions/light-client-generations.md)
 - [A light client leaves a silent provider only beside a majority](decisions/light-client-majority.md)
@@ -175,6 +181,7 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [Operator drills](measurements/operator-drills.md)
 - [A new tester follows the operators' procedures](measurements/operator-procedures.md)
 - [Real TCP under loss at an MTU of 1,500](measurements/packet-loss.md)
+- [The peak with faults, on separate machines](measurements/peak-with-faults.md)
 - [Peaks on separate machines](measurements/peaks-on-separate-machines.md)
 - [Recoveries, applications and the running upgrade, tested from the manual](measurements/procedures-under-faults-0-6.md)
 - [The promise checker at 150 validators](measurements/promise-check-of-0.5.0.md)
@@ -237,6 +244,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [Block fetches compete with a snapshot download](bugs/block-fetches-during-snapshot.md)
 - [A peer's block request stopped a node with a damaged journal](bugs/block-request-stopped-node.md)
 - [Blocked output kept a node from exiting](bugs/blocked-output-prevented-exit.md)
+- [Late blocks crossed a standby's claim, and split the votes](bugs/blocks-that-cross-a-claim.md)
 - [The documented bridge paid a deposit twice after a loss](bugs/bridge-claims-after-loss.md)
 - [Open: a node prunes into a bucket whose server lacks its disk](bugs/bucket-server-without-disk.md)
 - [The last failures of the seeded campaign](bugs/campaign-failures.md)
@@ -251,6 +259,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A node that restarted without a quorum served no receipts](bugs/checkpoint-lost-at-restart.md)
 - [A claim erased the checkpoint that proved a lost log](bugs/claim-replaces-conflicting-checkpoint.md)
 - [One overloaded node made both SDKs delay valid transfers beside idle nodes](bugs/closed-window-blocked-other-nodes.md)
+- [The SDKs returned a node's commit id unchecked](bugs/commit-id-unchecked.md)
 - [A concurrent update made a correct `--trusted-hash` fail](bugs/concurrent-update-fails-trusted-hash.md)
 - [`config check` refused the root of a volume](bugs/config-check-refused-mount-point.md)
 - [A connected validator that signed nothing never counted as inactive](bugs/connected-validator-never-inactive.md)
@@ -333,6 +342,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [An archive could not catch up from validators with full disks](bugs/full-disk-with-lagging-archive.md)
 - [A funded owner without free entries could not vote or rotate its keys](bugs/funded-owner-without-free-entries.md)
 - [A look-up in a permanent gap got a retryable error](bugs/gap-look-up-was-retryable.md)
+- [One certificate without its vote cost a running gateway its role](bugs/gateway-missing-from-a-certificate.md)
 - [The genesis ceremony called added validators checked](bugs/genesis-unchecked-validators.md)
 - [Headers were older than the awaited commit](bugs/headers-before-status.md)
 - [At the connection limit, health checks got 429 without the `handoff-*` headers](bugs/health-checks-at-connection-limit.md)
@@ -366,6 +376,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [`keys add` fails if the data directory is full](bugs/keys-add-on-full-disk.md)
 - [`keys add` raced with its running node](bugs/keys-add-races-with-node.md)
 - [Every node refused the longest lifetime while chain time lagged](bugs/lagging-chain-time-refused-transfers.md)
+- [A node that fell behind at the peak did not return](bugs/lagging-node-never-returns-at-the-peak.md)
 - [An honest provider caused exit code 7 or 8](bugs/lagging-provider-exit-code.md)
 - [Damage among large entries was never backfilled](bugs/large-groups-never-repaired.md)
 - [The largest client timeout panicked](bugs/largest-timeout-panics.md)
@@ -376,6 +387,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [Transfers that expire too late filled blocks without a fee](bugs/late-expiry-in-streams.md)
 - [Images from before the launch resumed before an archive could connect](bugs/launch-skipped-reconnect-delay.md)
 - [A leader handed over to itself without end](bugs/leader-hands-over-to-itself.md)
+- [A leader that stopped between a proposal and its shards cost a timeout](bugs/leader-stops-before-its-shards.md)
 - [The chain stops after the only relay between two groups has left](bugs/leaver-is-the-only-relay.md)
 - [`light-client` held its lock during requests, and could discard `--trusted-hash`](bugs/light-client-lock-during-requests.md)
 - [A running light client missed a recovery with a loss](bugs/light-client-misses-lossy-recovery.md)
@@ -394,6 +406,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A scan without an index truncated at a damaged group](bugs/lost-index-with-damaged-group.md)
 - [A lost write of the replay window's file executed transfers twice](bugs/lost-spill-write-repeated-transfers.md)
 - [A damaged snapshot hid the entries before a gap, although no recovery could have discarded them](bugs/lost-state-hides-newest-entries.md)
+- [A value of a state map verified as a balance](bugs/map-value-proved-as-balance.md)
 - [After the upgrade from 0.4.0, a replaced owner key kept its vote](bugs/migration-kept-old-owner.md)
 - [A minority moved the timeouts](bugs/minority-moves-timeouts.md)
 - [A ready node reported no missing entries although it lacked the log](bugs/missing-entries-not-counted.md)
@@ -411,11 +424,16 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [`npm run verify` did not wait for the next checkpoint](bugs/npm-verify-long-checkpoint-interval.md)
 - [A restarted observer never caught up with very short epochs](bugs/observer-behind-short-epochs.md)
 - [One observer could use the sync budget of all observers](bugs/observer-exhausts-sync-budget.md)
+- [An observer never caught up on a link with four times the chain's traffic](bugs/observer-never-catches-up-on-a-limited-link.md)
+- [An old copy of a store counted as the store](bugs/old-copy-of-a-store.md)
 - [A damaged old entry hid a recovery with a loss from the relayer](bugs/old-gap-disables-restore-detection.md)
 - [An outdated history file replaced the history of a state](bugs/old-history-file-replaces-state-history.md)
 - [A node of 0.3.0 that had never voted was refused after the upgrade](bugs/old-observer-refused.md)
 - [The old `Ready` of a connected member completed a late handoff](bugs/old-ready-of-connected-member.md)
+- [One hung or slow store failed the reads from the others](bugs/one-faulty-store-failed-reads.md)
 - [One provider's invalid proof raised the alert for all](bugs/one-invalid-proof-raises-alert.md)
+- [One slow peer held a lagging node in the block pipeline](bugs/one-slow-peer-holds-the-block-pipeline.md)
+- [Peers without stake held a node at an outdated snapshot](bugs/outdated-offer-blocks-catch-up.md)
 - [A placement contained round-trip reports from an earlier term](bugs/outdated-round-trip-reports.md)
 - [A pause during a sync kept the chain stopped](bugs/outdated-sync-delay.md)
 - [An overload collapsed the throughput](bugs/overload-collapse.md)
@@ -424,10 +442,13 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A leader that pads its blocks delays transfers](bugs/padding-delays-transfers.md)
 - [A burst of page requests took gigabytes](bugs/pages-held-between-jobs.md)
 - [A partial participation record was served as complete](bugs/partial-participation-record.md)
+- [Open: a part of a subtree suspends pruning](bugs/partial-subtree-suspends-pruning.md)
 - [A path that drops large packets is not avoided](bugs/path-drops-large-packets.md)
 - [A paused node held a Rust submission for 30 s](bugs/paused-node-stalls-submission.md)
 - [The status had an outdated count of pending transactions](bugs/paused-node-test-on-a-starved-host.md)
 - [`pay` paid rows twice after a recovery took chain time back](bugs/pay-after-chain-time-goes-back.md)
+- [Four ways in which `pay` did not finish a file](bugs/pay-lookups-fees-and-rewinds.md)
+- [`pay` paid almost nothing over an uplink of 1 Mbit/s](bugs/pay-on-slow-uplink.md)
 - [`pay` paid 1 for the row `ACCOUNT,1,000,`](bugs/pay-surplus-field.md)
 - [`pending` for a transaction that was not admitted](bugs/pending-without-admission.md)
 - [An unstaked peer stopped the chain with pings](bugs/pings-stop-chain.md)
@@ -445,7 +466,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [The logs of two providers were not compared](bugs/provider-logs-not-compared.md)
 - [One provider could omit a deposit from a verified page](bugs/provider-omits-deposit.md)
 - [One provider could select an old balance](bugs/provider-selects-old-balance.md)
-- [Open: two faults of provisional directories](bugs/provisional-directories.md)
+- [Nodes pruned into stores whose disks were absent](bugs/provisional-directories.md)
 - [A seed or a small validator took over the links between validators](bugs/proxy-replaces-direct-connection.md)
 - [`keys prune` deleted a live key](bugs/prune-deletes-live-key.md)
 - [`pruned` for a transaction that had just committed](bugs/pruned-before-barrier.md)
@@ -490,6 +511,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [The relayer ignored the real chain behind a forger's handoff](bugs/relayer-drops-retired-checkpoint.md)
 - [The relayer exited if its provider was behind the deployment](bugs/relayer-exits-on-lagging-provider.md)
 - [A gap in the relayer's events hid a fork](bugs/relayer-gap-hides-fork.md)
+- [A node on a discarded history made the relayer halt a contract of the recovered chain](bugs/relayer-halts-recovered-contract.md)
 - [The relayer reported no fork after an EVM reorganization](bugs/relayer-keeps-reorganized-event.md)
 - [A lagging RPC backend starved the relayer](bugs/relayer-lagging-backend.md)
 - [The contract accepted two transfers at one position](bugs/relayer-misses-restored-log.md)
@@ -504,6 +526,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A provider's rate limit stopped the relayer](bugs/relayer-starved-by-rate-limit.md)
 - [The relayer never resumed after an outage of sends](bugs/relayer-stuck-after-send-outage.md)
 - [A restarted relayer never replaced its stuck transaction](bugs/relayer-tip-at-fee-limit.md)
+- [One lying EVM provider raised a conflict, or ended the relayer](bugs/relayer-trusts-one-evm-provider.md)
 - [The relayer's offer depended on a provider's error text](bugs/relayer-unknown-refusal-text.md)
 - [The relayer compared no checkpoint if epochs were shorter than its steps](bugs/relayer-with-short-epochs.md)
 - [Withheld commits postpone a restarted validator's recovery](bugs/released-commits-postpone-recovery.md)
@@ -564,6 +587,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A malformed key file put its seed into the status](bugs/seed-in-parse-error.md)
 - [A seed that once led to the node itself was never dialed again](bugs/seed-leads-to-own-node.md)
 - [systemd could stop restarting a signer](bugs/service-start-limit.md)
+- [Stores on shared hardware counted as further copies](bugs/shared-hardware-counted-as-copies.md)
 - [Short pages delayed an audit, `receipt` and the TypeScript light client](bugs/short-pages-delay-audit-and-typescript.md)
 - [A provider could delay the Rust light client with short pages](bugs/short-pages-delay-light-client.md)
 - [A shorter takeover margin cost honest leaders their terms](bugs/short-takeover-margin.md)
@@ -579,12 +603,14 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [One slow clock that the quorum needs stops handoffs and transfers](bugs/slow-clock-in-the-quorum.md)
 - [A validator whose slow clock prevents its votes did not count as inactive](bugs/slow-clock-never-inactive.md)
 - [A validator with a slow clock signs `Ready` during another's outage](bugs/slow-clock-ready-after-outage.md)
+- [A validator with a slow clock refused every snapshot](bugs/slow-clock-refuses-snapshots.md)
 - [The `Ready` of a validator with a slow clock stopped a healthy chain](bugs/slow-clock-signed-ready.md)
 - [Each new epoch forgot the slow disk that the quorum needs](bugs/slow-disk-forgotten-at-a-handoff.md)
 - [One slow disk in the quorum caused endless view changes](bugs/slow-disk-in-the-quorum.md)
 - [A validator with a slow disk stays ready while it does not vote](bugs/slow-disk-nonvoter-stays-ready.md)
 - [A disk that became slow was not reported while terms timed out](bugs/slow-disk-unreported-during-view-changes.md)
 - [A slow leader kept its term](bugs/slow-leader-keeps-term.md)
+- [A download on a slow link discarded its chunks](bugs/slow-link-discards-snapshot-chunks.md)
 - [The relayer never reported a slow node's fork](bugs/slow-node-hid-fork.md)
 - [`light-client` ignored a slow provider](bugs/slow-provider-not-compared.md)
 - [A signer with a slow disk raised no alert](bugs/slow-signer-looked-healthy.md)
@@ -599,14 +625,17 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A partitioned node served an ended set](bugs/stale-local-epoch.md)
 - [A stalled snapshot download needed another claim of its source](bugs/stalled-download-not-resumed.md)
 - [A node that waited for its signer had no API, no signal handler and no record of `--restored`](bugs/start-without-signer.md)
+- [A start without snapshots truncated the last history segment](bugs/start-without-snapshots-truncated-history.md)
 - [`status` and `wait` ignored `--genesis-hash`](bugs/status-ignores-genesis-hash.md)
 - [Two tests of the status page needed 10% of the host's disk](bugs/status-page-test-needs-free-disk.md)
 - [Two browser tests depended on how full the host's disk was](bugs/status-page-tests-depend-on-host.md)
 - [A stopped chain's journal grew without limit](bugs/stopped-chain-journal-grows.md)
 - [The `Ready` of a stopped joiner completed a late handoff](bugs/stopped-joiner-ready.md)
 - [A stopped node hid a permanent refusal](bugs/stopped-node-hides-permanent-error.md)
+- [The counter disabled working stores, and missed old copies](bugs/store-counter-misjudged-stores.md)
 - [One response of an object store aborted every node that used it](bugs/store-response-aborts-node.md)
 - [The stores' scrubber never returned to old subtrees](bugs/store-scrubber-never-wrapped.md)
+- [A directory without hard links received no object](bugs/store-without-hard-links.md)
 - [Stores on one disk, in memory, or in one bucket counted as two copies](bugs/stores-on-one-disk-counted-twice.md)
 - [The limit of active submissions never shrank](bugs/submission-limit-never-shrinks.md)
 - [Submissions skipped the chain check](bugs/submission-skips-chain-check.md)
@@ -625,6 +654,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [`--trusted-hash` did not resume a stopped chain](bugs/trusted-hash-on-stopped-chain.md)
 - [A fast clock at a trusted hash failed later handoffs](bugs/trusted-hash-with-fast-clock.md)
 - [A true trusted hash failed verification beside a lagging provider](bugs/trusted-hash-with-lagging-provider.md)
+- [TypeScript's `submitBatch` let valid transfers expire behind refused ones](bugs/typescript-batch-held-by-refusals.md)
 - [The TypeScript client asked an unused node for its chain only once](bugs/typescript-chain-check-never-repeats.md)
 - [The TypeScript client compared `genesisHash` only once](bugs/typescript-genesis-hash-checked-once.md)
 - [TypeScript asked one node for the history](bugs/typescript-history-from-one-node.md)
@@ -646,6 +676,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [The Rust light client counted a provider as compared that it had not asked for the page](bugs/unasked-provider-counted-as-compared.md)
 - [A second handover caused complaints about an honest successor](bugs/uncertified-handover-blames-successor.md)
 - [A proposal's routing could crash a gateway](bugs/unchecked-routing-at-a-gateway.md)
+- [`submissions_spread_over_all_nodes` failed on a busy machine](bugs/uneven-submissions-in-a-stalled-test.md)
 - [One fee put thousands of transfers into blocks](bugs/unfunded-transfers-in-blocks.md)
 - [`unknown_account` for a funded sender](bugs/unknown-account-without-barrier.md)
 - [Validators that stopped the chain were not listed](bugs/unlisted-on-stopped-chain.md)

@@ -9,3 +9,5 @@
 3. What limits the committed rate under overload, and after an outage of 12 s?
 4. After the changes: does the program meet the peak's targets, in runs that alternate with 0.6.0 on the same hosts?
 After the first changes, a second cluster asks questions 1 to 3 again, and whether the run at 4,000/s is no worse.
+
+A third cluster asks question 4.
