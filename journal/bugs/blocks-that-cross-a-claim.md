@@ -25,7 +25,7 @@ The roles act in a fixed order, but nothing said what a role does once it has mi
 | Also a wait that grows with the leader's own lateness, not kept | 4 | 3 | 2,965 |
 | **All five rows** | **0** | 7 | 1,920 |
 
-I chose the changes on these seeds, and later rows include other changes of their time. The study did not run on fresh seeds.
+I chose the changes on these seeds, and later rows include other changes of their time. The fresh seeds 1001 to 1024 then had no timeout, and a worst window of 1,465 ms.
 
 **Cost.** If neither standby claims, a late leader goes on after up to three margins and two round trips, about 280 ms, instead of 120.
 

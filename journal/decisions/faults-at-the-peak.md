@@ -41,7 +41,7 @@ The second program had the first two changes and the first rule, but also every 
 | The longest gate | 2,040 | 1,743; 1,882 |
 | `capacity_leader_faults`: worst window | 1,189 | 1,012 |
 
-Both worst windows had a takeover, a switch and a resignation by the first rule within 2 s.
+Both worst windows had a takeover, a switch and a resignation by the first rule within 2 s. Paused relays also made nodes request parity, which added 40 to 100 ms to the first.
 
 ## A scaled simulation
 
