@@ -28,9 +28,19 @@ const PREIMAGE = { transcript_hash: ZERO_HASH, generation: GENERATION };
 /** `claim` selects where the node names `GENERATION`. A node of release 0.6.0 has only handoffs. */
 async function startNode(context: TestContext, first: ForkEpoch, initialLog: string) {
   const checkpoint = { message: "", signature: "" };
-  const node = { epochs: [first], log: initialLog, claim: "none" as "none" | "route" | "handoffs" };
+  const node = {
+    epochs: [first],
+    log: initialLog,
+    claim: "none" as "none" | "route" | "handoffs",
+    shouldRefuse: undefined as ((path: string) => boolean) | undefined,
+  };
   const target = await startForkNode(context, node.epochs, checkpoint, () => node.log);
   const url = await startServer(context, (request, response) => {
+    if (node.shouldRefuse?.(String(request.url))) {
+      response.statusCode = 429;
+      response.end(JSON.stringify({ code: "overloaded", message: "refused", retryable: true }));
+      return;
+    }
     const forwardRequest = async () => {
       const body = (await (await fetch(target + String(request.url))).json()) as {
         handoffs?: object[];
@@ -115,6 +125,36 @@ for (const [claim, initialHandoffCount] of [
       assert.equal(await bridge.getLatestEpoch(), recovered.epochs.length);
     },
   );
+
+for (const [name, refusedPath, isRefused] of [
+  ["discarded", "/v1/checkpoint", (index: number) => index === 1],
+  ["discarded", "/v1/checkpoint", (index: number) => index % 2 === 1],
+  ["recovered", "/v1/checkpoint", (index: number) => index === 1],
+  ["recovered", "/v1/generations", (index: number) => index === 0],
+] as const)
+  test(
+    `no contract halts if the ${name} node refuses ${refusedPath} ${isRefused(3) ? "repeatedly" : "once"}`,
+    OPTIONS,
+    async (context) => {
+      const bridge = await startBridge(context);
+      await bridge.storeCheckpoint(bridge.recovered);
+      bridge.discarded.advanceChain(5);
+      bridge.recovered.claim = "route";
+      let requestCount = 0;
+      bridge[name].shouldRefuse = (path) => path === refusedPath && isRefused(requestCount++);
+      const relayer = bridge.startRelayer();
+      await bridge.waitForSteps();
+      assert.deepEqual(listEvents(relayer, "conflict"), []);
+      assert.equal(await bridge.isHalted(), false);
+    },
+  );
+
+test("a node that withholds its generation only delays a report", OPTIONS, async (context) => {
+  const bridge = await startBridge(context);
+  await bridge.storeCheckpoint(bridge.discarded);
+  bridge.recovered.shouldRefuse = (path) => path === "/v1/generations";
+  assert.equal(await bridge.startRelayer().exitCode, 7);
+});
 
 test(
   "a lost checkpoint that only the relayer has seen halts no contract",

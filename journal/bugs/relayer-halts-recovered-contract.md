@@ -19,3 +19,17 @@ Found by reading, and reproduced with mock nodes and Anvil. The test also showed
 stops the chain and runs a listed node presents the inputs of a recovery, and the relayer sends no report.
 
 **Test.** `contracts/test/relayer-generations.e2e.ts`.
+
+## One failed request still halted the contract
+
+A model tester delayed the discarded node's responses by 5 s, and in another run refused one request with 429. Both halted the contract, although the recovered validator responded throughout.
+
+**Cause.** A node whose request for the generation failed had no state, so it was not excluded. That request shares the node's 10 s of each step with the proofs, and comes last.
+From reading, one failed request to the only recovered node had the same effect, which the new tests cover too.
+
+**Fix.** A node without a claim counts as generation 0, so another node's claim excludes it until it names a generation or its checkpoint advances. If a report remains, and an included node has served proofs but no claim,
+the report waits for up to two steps. Waiting alone would not suffice for a node that is always slow, and an unbounded wait would let any listed node suppress reports.
+
+**Cost.** A listed node can delay the report of a real fork by two poll intervals. The only recovered node must name its generation within three steps.
+
+**Tests.** "no contract halts if the … node refuses …" and "a node that withholds its generation only delays a report", in the same file.

@@ -7,7 +7,7 @@
  * checkpoint advances, and a false claim delays the report of an honest node once.
  */
 
-import { type Generation, type NodeClient, decodeCheckpoint } from "@handoff/client";
+import { ApiError, type Generation, type NodeClient, decodeCheckpoint } from "@handoff/client";
 
 import { collectResults, logFailure } from "./log.js";
 
@@ -18,20 +18,26 @@ const ORIGIN: Claim = { number: 0, first_trusted_epoch: 0 };
 interface NodeState {
   /** The highest generation that the node has claimed. */
   claim: Claim;
-  /** The height of the node's highest checkpoint in that generation. */
-  height: number;
+  /** The height of the node's highest checkpoint in that generation, if it is known. */
+  height: number | undefined;
   /** A node is `live` if its checkpoint has advanced after an exclusion in that generation. */
   status: "included" | "excluded" | "live";
 }
 
 /** A node of release 0.6.0 lacks `/v1/generations`, so only its handoffs name its generation. */
 async function fetchClaim(node: NodeClient, epoch: number): Promise<Claim> {
+  let failure: ApiError | undefined;
   const { generations } = await node
     .requestJson<{ generations?: Generation[] }>("/v1/generations")
-    .catch(() => ({ generations: undefined }));
+    .catch((error: unknown) => {
+      if (!(error instanceof ApiError)) throw error;
+      failure = error;
+      return { generations: undefined };
+    });
   const claim =
     generations?.at(-1) ??
     (await node.getHandoffs(Math.max(epoch, 1), 2)).at(-1)?.generation_preimage?.generation;
+  if (claim === undefined && failure?.retryable) throw failure;
   return claim && [claim.number, claim.first_trusted_epoch].every(Number.isSafeInteger)
     ? claim
     : ORIGIN;
@@ -39,11 +45,18 @@ async function fetchClaim(node: NodeClient, epoch: number): Promise<Claim> {
 
 export class GenerationMonitor {
   readonly #states = new Map<NodeClient, NodeState>();
+  /** The nodes whose last request for a claim has failed. */
+  readonly #failedNodes = new Set<NodeClient>();
 
   constructor(private readonly nodes: NodeClient[]) {}
 
   isExcluded(node: NodeClient): boolean {
     return this.#states.get(node)?.status === "excluded";
+  }
+
+  /** Returns whether `node` is included, and may have a higher generation than is known. */
+  isClaimMissing(node: NodeClient): boolean {
+    return this.#failedNodes.has(node) && !this.isExcluded(node);
   }
 
   listIncludedNodes(): NodeClient[] {
@@ -67,12 +80,18 @@ export class GenerationMonitor {
   async excludeDiscardedNodes(): Promise<boolean> {
     await this.#updateStates(this.listIncludedNodes());
     const highest = Math.max(...[...this.#states.values()].map(({ claim }) => claim.number));
+    // A node without a claim counts as generation 0, until it responds with a higher one.
+    for (const node of this.nodes) {
+      if (highest > 0 && !this.#states.has(node))
+        this.#states.set(node, { claim: ORIGIN, height: undefined, status: "included" });
+    }
     const discarded = [...this.#states].filter(
       ([, { claim, status }]) => status === "included" && claim.number < highest,
     );
     for (const [node, state] of discarded) {
       state.status = "excluded";
-      const cause = `the node has generation ${state.claim.number}, but another has ${highest}`;
+      if (this.#failedNodes.has(node)) state.height = undefined;
+      const cause = `the node has shown generation ${state.claim.number}, but another has ${highest}`;
       logFailure(node.url, `${cause}; it is ignored until its checkpoint advances`);
     }
     return discarded.length > 0;
@@ -80,14 +99,17 @@ export class GenerationMonitor {
 
   async #updateStates(nodes: NodeClient[]): Promise<void> {
     const updateState = async (node: NodeClient) => {
+      this.#failedNodes.add(node);
       const { epoch, height } = decodeCheckpoint((await node.getCheckpoint()).message);
-      const [claim, state] = [await fetchClaim(node, epoch), this.#states.get(node)];
-      if (state === undefined || claim.number > state.claim.number) {
-        this.#states.set(node, { claim, height, status: "included" });
-      } else if (height > state.height) {
-        state.height = height;
-        if (state.status === "excluded") state.status = "live";
+      const state = this.#states.get(node);
+      if (state !== undefined) {
+        if (state.status === "excluded" && height > (state.height ?? height)) state.status = "live";
+        state.height = Math.max(height, state.height ?? height);
       }
+      const claim = await fetchClaim(node, epoch);
+      if (state === undefined || claim.number > state.claim.number)
+        this.#states.set(node, { claim, height, status: "included" });
+      this.#failedNodes.delete(node);
     };
     await collectResults(nodes, ({ url }) => url, updateState);
   }

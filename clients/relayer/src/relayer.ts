@@ -53,6 +53,8 @@ export interface RelayerOptions {
 }
 
 const CALL_WITHOUT_EFFECT: ContractCall = { functionName: "progress", args: [] };
+/** A report waits at most this many steps for the generation of a node that serves proofs. */
+const MAX_DEFERRED_STEPS = 2;
 
 /** Consecutive handoffs after the contract's latest epoch, which the contract would accept. */
 interface Extension {
@@ -116,6 +118,8 @@ export class Relayer {
   /** For each node, the checkpoint of the lowest epoch that the contract did not know in an earlier step. */
   readonly #deferredCheckpoints = new Map<NodeClient, SignedMessage>();
   #loggedProgress = "";
+  /** It counts for all nodes together, and only a report that a recovery explains resets it. */
+  #deferredStepCount = 0;
 
   constructor(private readonly options: RelayerOptions) {
     this.#generationMonitor = new GenerationMonitor(options.nodes);
@@ -131,10 +135,18 @@ export class Relayer {
       if (node instanceof TimeLimitedNode) node.startStep(this.#monitor.hasUnfinishedSearch(node));
     await this.#generationMonitor.checkExcludedNodes();
     let proofs = await this.#fetchProofs(view, kind, latestEpoch);
-    if (proofs.report !== undefined && (await this.#dropDiscardedHistories()))
+    if (proofs.report !== undefined && (await this.#dropDiscardedHistories())) {
       proofs = await this.#fetchProofs(view, kind, latestEpoch);
-    const { report, extensions, checkpoints } = proofs;
+      if (proofs.report === undefined) this.#deferredStepCount = 0;
+    }
+    const { report, extensions, checkpoints, responders } = proofs;
     if (report !== undefined) {
+      // That node may be the only one of a recovered chain, and a halt is permanent.
+      const unknown = responders.find((node) => this.#generationMonitor.isClaimMissing(node));
+      if (unknown !== undefined && this.#deferredStepCount++ < MAX_DEFERRED_STEPS) {
+        logFailure(unknown.url, "a report waits for this node's generation");
+        return;
+      }
       // No other provider may delay the report.
       void logConflict(view, report, this.options.otherRpcs ?? []);
       return sender.sendCall(view, report, "report");
@@ -156,9 +168,16 @@ export class Relayer {
   async #fetchProofs(view: ContractView, kind: ContractKind, latestEpoch: number) {
     const nodes = this.#generationMonitor.listIncludedNodes();
     const getUrl = (node: NodeClient) => node.url;
+    const responders: NodeClient[] = [];
+    const queryNodes = <T>(query: (node: NodeClient) => Promise<T | undefined>) =>
+      collectResults(nodes, getUrl, async (node) => {
+        const result = await query(node);
+        responders.push(node);
+        return result;
+      });
     const [extensions, checkpoints, historyReports] = await Promise.all([
-      collectResults(nodes, getUrl, (node) => this.#fetchExtension(view, node, latestEpoch)),
-      collectResults(nodes, getUrl, (node) => this.#fetchCheckpoint(node, latestEpoch)),
+      queryNodes((node) => this.#fetchExtension(view, node, latestEpoch)),
+      queryNodes((node) => this.#fetchCheckpoint(node, latestEpoch)),
       this.#monitor.findReports(view, nodes, latestEpoch),
     ]);
     const logReports = await this.#checkpointMonitor.findReports(
@@ -173,7 +192,7 @@ export class Relayer {
         ...(await listCheckpointReports(checkpoints, latestEpoch)),
         ...logReports,
       ])) ?? (await findExtensionReport(view, extensions));
-    return { report, extensions, checkpoints };
+    return { report, extensions, checkpoints, responders };
   }
 
   /** Returns whether a node or a checkpoint of an earlier step may be of a discarded history. */
