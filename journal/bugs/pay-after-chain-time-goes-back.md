@@ -28,15 +28,29 @@ The second bound is not saved, since a clock that is a year ahead for one run wo
 
 **Test.** `the_local_clock_bounds_the_periods_of_a_journal_without_records`, and the control of the script below.
 
+## A new journal ignored the local clock
+
+A model tester ran a validator a day ahead. A new journal paid all rows, and after the recovery each run exited with 6 after 90 s, without a cause.
+
+**Cause.** A journal starts at chain time, and `compute_expiry_ms` maps every earlier time to the first period. So the local clock always seemed to have reached that period. The first test had moved the journal's start an hour back.
+
+**Fix.** `pay` compares both clocks with the period's start. It creates no journal while chain time is a period ahead, and exits with 4. A journal that already starts in the future exits at once, with the cause or the delay.
+
+**Test.** `no_journal_starts_or_signs_ahead_of_the_local_clock`.
+
 ## Open: the payer's clock was as wrong as the validators'
 
 `known_bugs/payments/pay_twice_after_all_clocks_were_ahead.py` is an expected failure. From reading, a recovered chain whose clocks are behind also revives both transactions of a row that was signed twice.
 
-**No client can fix it.** Take two executions with the same old journal, the same recovered chain and the same clocks from the recovery on. In the first, nothing ran on the lost history. In the second,
+**No client that keeps paying from the same funded account can fix it.** Take two executions with the same old journal, the same recovered chain and the same clocks from the recovery on. In the first, nothing ran on the lost history. In the second,
 all clocks were ahead by some time, and a run signed a row. The payer must pay in the first, and receives the same inputs in the second. There, the lost transaction has another id for every
 offset but one period's, and commits once chain time reaches it. Two transactions that are already signed need no client at all.
 
-**A change of the protocol can,** and none was built:
+**This entry first said that no client can,** and a model tester refuted that. The argument assumes a fixed sender, and that each commit is a payment. A payer that sees a new generation can transfer its whole balance
+to a new key and pay from there, which needs only inputs that both executions share. With all clocks 200 s ahead and no record of the lost run, the replayed transactions were rejected with `insufficient_balance`, and the
+recipient had 10. With half of the balance left, it had 20. The transfer must commit before any lost transaction does, and the old account must stay empty until they have expired. `pay` does not do this.
+
+**A change of the protocol needs no such condition,** and none was built:
 
 | Option | Obstacle |
 | --- | --- |

@@ -12,7 +12,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use handoff_client::api::{Cursor, OutcomeKind};
-use handoff_client::{DEFAULT_EXPIRY, NodeClient};
+use handoff_client::{DEFAULT_EXPIRY, NodeClient, get_unix_time_ms};
 use handoff_node::files::{FileError, OwnerKeyFile, Payment, PaymentFile, read_payments};
 use handoff_types::{
     AccountId, Amount, Hash, Nonce, Position, Randomness, SigningDomain, TransactionId,
@@ -22,7 +22,7 @@ use serde_json::{Value, json};
 
 use self::cost::Cost;
 use self::journal::Journal;
-use self::payer::{Ending, Payer, Submitter};
+use self::payer::{Ending, Payer, Submitter, check_clock_lead};
 use self::plan::Plan;
 use self::reader::ChainReader;
 use crate::exit::{Exit, ReportedFailure};
@@ -125,16 +125,21 @@ impl Pay {
         if self.journal.try_exists()? {
             return Ok(());
         }
+        let period_ms = state.max_expiry_ms.min(DEFAULT_EXPIRY.as_millis() as u64);
+        let period_ms = NonZeroU64::new(period_ms).context("the node's max_expiry_ms is 0")?;
+        // A journal pays no row before its start, even after a recovery has corrected chain time.
+        check_clock_lead(state.account.timestamp_ms, get_unix_time_ms(), period_ms).map_err(
+            |error| Exit::Unavailable.create_error(format!("nothing was signed: {error}")),
+        )?;
         if let Some(shortage) = Cost::new(payments.iter(), &state).find_shortage(reader).await? {
             return Err(shortage.context("nothing was signed"));
         }
-        let period_ms = state.max_expiry_ms.min(DEFAULT_EXPIRY.as_millis() as u64);
         let plan = Plan {
             genesis_hash,
             sender,
             first_nonce: Nonce(Randomness::from_os().sample_u64()),
             started_at_ms: state.account.timestamp_ms,
-            period_ms: NonZeroU64::new(period_ms).context("the node's max_expiry_ms is 0")?,
+            period_ms,
             payments,
         };
         let start = Cursor { position: Position(state.account.log_size), generation };

@@ -2,10 +2,11 @@
 //! submits the rows that it lacks, until the end of the [period](super::plan).
 //!
 //! The payer waits up to 60 s for a row's transactions to expire before it reports `unpaid`, and
-//! stops once no row has got a result for 90 s. A second command with the same journal waits for
-//! the first.
+//! stops once no row has got a result, and no look-up has found a recipient, for 90 s. A second command
+//! with the same journal waits for the first.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,6 +46,22 @@ fn describe_refusal(error: SubmitError) -> String {
         SubmitError::Unresolved(cause) => cause.to_string(),
         error => error.to_string(),
     }
+}
+
+/// Fails if `chain_time_ms` is `period_ms` or more ahead of `local_time_ms`.
+pub fn check_clock_lead(
+    chain_time_ms: u64,
+    local_time_ms: u64,
+    period_ms: NonZeroU64,
+) -> Result<()> {
+    let lead_ms = chain_time_ms.saturating_sub(local_time_ms);
+    anyhow::ensure!(
+        lead_ms < period_ms.get(),
+        "chain time is {} s ahead of this machine's clock. Correct the wrong clocks, since a \
+         transaction that is signed now could pay its row twice after a recovery",
+        lead_ms / 1000
+    );
+    Ok(())
 }
 
 /// Signs and submits rows.
@@ -136,7 +153,11 @@ impl Payer {
     pub async fn pay_rows(&mut self) -> Ending {
         loop {
             let changed_at = self.progress.changed_at;
+            let account_count = self.reader.count_existing_accounts();
             let result = self.run_round().await;
+            if self.reader.count_existing_accounts() != account_count {
+                self.progress.changed_at = Instant::now();
+            }
             self.progress.update_count(&self.journal);
             let last_error = match result {
                 Ok(Some(ending)) => return ending,
@@ -182,8 +203,9 @@ impl Payer {
         }
         let (time_ms, log_size) = (state.account.timestamp_ms, state.account.log_size);
         let expires_at_ms = plan.compute_expiry_ms(time_ms);
-        if expires_at_ms < min_expiry_ms {
-            let delay_ms = plan.compute_start_ms(min_expiry_ms).saturating_sub(time_ms);
+        if expires_at_ms < min_expiry_ms || time_ms < plan.started_at_ms {
+            let start_ms = plan.compute_start_ms(min_expiry_ms).max(plan.started_at_ms);
+            let delay_ms = start_ms.saturating_sub(time_ms);
             anyhow::ensure!(
                 delay_ms <= plan.period_ms.get(),
                 "chain time is behind this journal's last run or this machine's clock, so \
@@ -202,7 +224,12 @@ impl Payer {
             entries[*index].as_ref().is_none_or(|entry| entry.commit.position.0 >= log_size)
         });
         let cost = Cost::new(unbooked_rows.map(|index| &plan.payments[index]), &state);
+        let account_count = self.reader.count_existing_accounts();
         let shortage = cost.find_shortage(&mut self.reader).await?;
+        // A look-up can outlast the period. The next round has a present state, and reuses its result.
+        if shortage.is_none() && self.reader.count_existing_accounts() > account_count {
+            return Ok(None);
+        }
         if open_rows.is_empty() || shortage.is_some() {
             if time_ms >= *self.last_expiry_ms.get_or_insert(expires_at_ms) {
                 return Ok(Some(Ending::Settled(shortage)));
@@ -214,17 +241,10 @@ impl Payer {
             sleep(remaining_time).await;
             return Ok(None);
         }
-        let local_time_ms = get_unix_time_ms();
-        if plan.compute_expiry_ms(local_time_ms) < expires_at_ms {
-            let lead_ms = time_ms - local_time_ms;
-            anyhow::ensure!(
-                lead_ms < plan.period_ms.get(),
-                "chain time is {} s ahead of this machine's clock. Correct the wrong clocks, since \
-                 a transaction that is signed now could pay its row twice after a recovery",
-                lead_ms / 1000
-            );
-            sleep(Duration::from_millis(plan.compute_start_ms(expires_at_ms) - local_time_ms))
-                .await;
+        let (local_time_ms, start_ms) = (get_unix_time_ms(), plan.compute_start_ms(expires_at_ms));
+        if local_time_ms < start_ms {
+            check_clock_lead(time_ms, local_time_ms, plan.period_ms)?;
+            sleep(Duration::from_millis(start_ms - local_time_ms)).await;
             return Ok(None);
         }
         self.journal.record_expiry(expires_at_ms)?;

@@ -76,6 +76,10 @@ impl ChainReader {
         })
     }
 
+    pub fn count_existing_accounts(&self) -> usize {
+        self.existing_accounts.len()
+    }
+
     /// Returns how many of `recipients` no look-up has found.
     pub fn count_unknown_accounts(&self, recipients: &BTreeSet<AccountId>) -> usize {
         recipients.difference(&self.existing_accounts).count()

@@ -453,10 +453,11 @@ async fn the_local_clock_bounds_the_periods_of_a_journal_without_records() -> Re
     Ok(())
 }
 
-/// Returns the URL of a proxy of `node` that refuses the first look-up of the recipient as overloaded.
-async fn start_limiting_proxy(node: &NodeClient) -> Result<String> {
+/// Returns the URL of a proxy of `node` that refuses the first look-up of the recipient as overloaded,
+/// after `delay`.
+async fn start_limiting_proxy(node: &NodeClient, delay: Duration) -> Result<String> {
     let forward_connection =
-        async |mut client: TcpStream, address: String, has_refused: Arc<AtomicBool>| {
+        move |mut client: TcpStream, address: String, has_refused: Arc<AtomicBool>| async move {
             let mut server = TcpStream::connect(address).await?;
             let ((mut client_reader, mut client_writer), (mut server_reader, mut server_writer)) =
                 (client.split(), server.split());
@@ -478,6 +479,7 @@ async fn start_limiting_proxy(node: &NodeClient) -> Result<String> {
                 _ = tokio::io::copy(&mut server_reader, &mut client_writer) => false,
             };
             if is_refused {
+                tokio::time::sleep(delay).await;
                 let body = json!({ "code": "overloaded", "message": "refused", "retryable": true });
                 let response =
                     format!("HTTP/1.1 429 Too Many Requests\r\nconnection: close\r\n\r\n{body}");
@@ -501,7 +503,7 @@ async fn a_recipient_is_looked_up_once_and_a_rate_limit_only_delays_that() -> Re
     let parameters = Parameters { account_fee: Amount(1000), ..Default::default() };
     let fixture = Fixture::start_with_parameters(5, parameters).await?;
     fixture.fund_sender(fixture.get_cost()).await?;
-    let url = start_limiting_proxy(fixture.cluster.get_node(0)).await?;
+    let url = start_limiting_proxy(fixture.cluster.get_node(0), Duration::ZERO).await?;
     let arguments = format!("pay rows.csv --journal journal --owner-key hot.key --node {url}");
     let output = build_command(fixture.get_root(), &arguments).output().await?;
     assert!(output.status.success(), "{output:?}");
@@ -533,5 +535,51 @@ async fn a_rewound_journal_reads_no_entry_from_before_its_start() -> Result<()> 
     let next_line = text.lines().nth(2).and_then(|line| line.split_once(' '));
     let next_record: Value = serde_json::from_str(next_line.context("no record follows")?.1)?;
     assert_eq!(next_record[1]["cursor"], header["start"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_run_signs_in_no_period_that_ended_during_its_lookup() -> Result<()> {
+    let parameters = Parameters {
+        account_fee: Amount(1000),
+        max_expiry_ms: MAX_EXPIRY_MS,
+        ..Default::default()
+    };
+    let fixture = Fixture::start_with_parameters(5, parameters).await?;
+    fixture.fund_sender(2 * fixture.get_cost()).await?;
+    fixture.run_pay_command("journal", 0).await?;
+    let (mut header, started_at_ms) = (fixture.copy_header("journal")?, get_unix_time_ms() - 2000);
+    header["plan"]["started_at_ms"] = json!(started_at_ms);
+    fixture.write_journal("killed", &[&header])?;
+    let delay = Duration::from_millis(MAX_EXPIRY_MS);
+    let url = start_limiting_proxy(fixture.cluster.get_node(0), delay).await?;
+    let arguments = format!("pay rows.csv --journal killed --owner-key hot.key --node {url}");
+    let output = build_command(fixture.get_root(), &arguments).output().await?;
+    assert!(output.status.success(), "{output:?}");
+    let text = std::fs::read_to_string(fixture.get_root().join("killed"))?;
+    let first_record = format!("\"signed_expiry_ms\":{}", started_at_ms + MAX_EXPIRY_MS);
+    assert!(!text.contains(&first_record), "{text}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_journal_starts_or_signs_ahead_of_the_local_clock() -> Result<()> {
+    const OFFSET_MS: u64 = 130_000;
+    let fixture = Fixture::start_with_max_expiry(5, 300_000).await?;
+    fixture.fund_sender(2 * fixture.get_cost()).await?;
+    let url = start_time_proxy(fixture.cluster.get_node(0), OFFSET_MS as i64).await?;
+    let arguments = format!("pay rows.csv --journal ahead --owner-key hot.key --node {url}");
+    assert_failure(fixture.get_root(), &arguments, 4, "ahead of this machine's clock").await?;
+    assert!(!fixture.get_root().join("ahead").exists());
+
+    // Release 0.6.0 can create such a journal.
+    fixture.run_pay_command("journal", 0).await?;
+    let mut header = fixture.copy_header("journal")?;
+    header["plan"]["started_at_ms"] = json!(get_unix_time_ms() + OFFSET_MS - 2000);
+    fixture.write_journal("ahead", &[&header])?;
+    assert_failure(fixture.get_root(), &arguments, 6, "ahead of this machine's clock").await?;
+    let arguments = fixture.format_arguments("ahead");
+    assert_failure(fixture.get_root(), &arguments, 6, "chain time is behind").await?;
+    assert_eq!(fixture.fetch_balance().await?, fixture.get_cost());
     Ok(())
 }
