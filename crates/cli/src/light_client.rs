@@ -5,8 +5,10 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures_util::future::join_all;
+use handoff_client::api::GenerationList;
 use handoff_client::verifier::{TrustedState, VerifyError};
-use handoff_client::{LightClient, LightClientError, UncomparedProvider};
+use handoff_client::{LightClient, LightClientError, NodeClient, UncomparedProvider};
 use handoff_node::files::{self, FileError};
 use handoff_types::Hash;
 use serde_json::json;
@@ -21,6 +23,8 @@ use crate::state_file::StateFile;
 const FULL_COMPARISON_INTERVAL: Duration = Duration::from_secs(60);
 /// After other processes have superseded this many updates in a row, the next one holds the lock.
 const MAX_UNLOCKED_ATTEMPTS: usize = 3;
+/// A provider delays a verified update by at most this long with its claim of a generation.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The nodes that a light client compares.
 #[derive(clap::Args)]
@@ -49,6 +53,25 @@ pub fn report_uncompared(client: &LightClient) {
     for UncomparedProvider { url, cause } in client.get_uncompared_providers() {
         print_progress(format_args!("{url} was not compared: {cause}"));
     }
+}
+
+/// Returns the generation that the compared `providers` claim for the checkpoint of `client`, or 0 if
+/// that has reached its first trusted epoch. The lowest claim counts, so one honest response refutes a
+/// false one. Returns `None` if no provider responds.
+async fn fetch_claimed_generation(client: &LightClient, providers: &[NodeClient]) -> Option<u64> {
+    let epoch = client.get_state().checkpoint.as_ref()?.checkpoint.epoch;
+    let uncompared = client.get_uncompared_providers();
+    let compared = providers
+        .iter()
+        .filter(|provider| uncompared.iter().all(|other| other.url != provider.get_url()));
+    let claims = join_all(compared.map(async |provider| {
+        let request = provider.get_json::<GenerationList>("/v1/generations");
+        let list = tokio::time::timeout(CLAIM_TIMEOUT, request).await.ok()?.ok()?;
+        let unproved =
+            list.generations.last().filter(|generation| epoch < generation.first_trusted_epoch);
+        Some(unproved.map_or(0, |generation| generation.number))
+    }));
+    claims.await.into_iter().flatten().min()
 }
 
 #[derive(clap::Args)]
@@ -143,6 +166,10 @@ impl Follow {
                 next_full_comparison_at = Instant::now() + FULL_COMPARISON_INTERVAL;
             }
             let result = client.update_state().await;
+            let claimed_generation = match result {
+                Ok(_) => fetch_claimed_generation(&client, &unlinked_providers).await,
+                Err(_) => None,
+            };
             let lock = lock.map_or_else(|| file.acquire_lock(), Ok)?;
             match &result {
                 Ok(_) if self.has_state_changed(&saved_state)? => {
@@ -155,6 +182,9 @@ impl Follow {
                     saved_state =
                         TrustedState { history: Default::default(), ..client.get_state().clone() };
                     unsaved_hash = None;
+                    if let Some(generation) = claimed_generation {
+                        file.write_claimed_generation(generation)?;
+                    }
                     file.write_state(&saved_state, client.get_history())?;
                     file.write_prefixes(&client.get_proven_prefixes());
                 }

@@ -304,10 +304,11 @@ impl Verify {
         Some(LightClientError::HistoryReplaced { replacement, evidence: fork.evidence })
     }
 
-    /// Fails if `error` is a conflict with a file that claims a higher generation than `history`. Until
-    /// its first trusted epoch, a recovery has the proofs of a fork. A false claim gets no receipt
-    /// accepted, and withholds only the evidence that the file's author could have withheld anyway.
+    /// Fails if `error` is a conflict, and `receipt` or the providers of `file` claim a higher generation
+    /// than `history`. Until its first trusted epoch, a recovery has the proofs of a fork. A false claim
+    /// gets no receipt accepted, and only withholds the evidence.
     fn check_unproved_recovery(
+        file: &StateFile,
         mut history: HandoffHistory,
         page: &HandoffPage,
         receipt: &ReceiptInfo,
@@ -321,11 +322,12 @@ impl Verify {
         let preimage = handoff.and_then(|handoff| handoff.generation_preimage.as_ref());
         let claimed =
             receipt.generation.or(preimage.map(|preimage| preimage.generation.number)).unwrap_or(0);
+        let (claimed, source) = (claimed, "receipt").max((file.read_claimed_generation(), "state"));
         if claimed > history.get_generation_number()
             && matches!(error, ConflictingCheckpoint { .. } | ConflictingHandoff { .. })
         {
             return Err(Exit::Unavailable.create_error(format!(
-                "the receipt claims generation {claimed}, which none of its handoffs proves, and \
+                "the {source} claims generation {claimed}, which none of its handoffs proves, and \
                  {error}: update the state, or request the receipt again with `handoff receipt`"
             )));
         }
@@ -354,7 +356,7 @@ impl Verify {
             let conflict =
                 Self::find_conflict(&state, history.clone(), &page, &decoded.checkpoint, error);
             if conflict.as_ref().and_then(LightClientError::get_replacement).is_none() {
-                Self::check_unproved_recovery(history.clone(), &page, &receipt, error)?;
+                Self::check_unproved_recovery(file, history.clone(), &page, &receipt, error)?;
             }
             if let Some(conflict) = conflict {
                 file.record_conflict(&conflict);

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `handoffs.json` | The [`HandoffHistory`]. It is written first, so it always reaches the state |
 //! | `prefixes.json` | The [`ProvenPrefixes`]. It is a cache: without it, the proofs are requested again |
+//! | `generation.json` | The generation that the providers claim, while the state's checkpoint precedes its first trusted epoch. No proof covers it |
 //! | `evidence.json` | A conflict. No command uses the state while it exists |
 //! | `replaced.json` | The [`Replacement`], if that conflict results from a recovery. It has the same effect |
 //! | `unanchored` | No provider has served the state's history, or a receipt file has proved this [`Replacement`] without a conflict. So `verify` must not trust the state before an update resolves that |
@@ -22,6 +23,7 @@ use crate::exit::Exit;
 use crate::output::print_progress;
 
 const EVIDENCE_EXTENSION: &str = "evidence.json";
+const GENERATION_EXTENSION: &str = "generation.json";
 const HISTORY_EXTENSION: &str = "handoffs.json";
 const PREFIXES_EXTENSION: &str = "prefixes.json";
 const REPLACEMENT_EXTENSION: &str = "replaced.json";
@@ -141,6 +143,21 @@ impl<'a> StateFile<'a> {
     pub fn read_history(&self) -> Result<HandoffHistory> {
         let path = self.target_path.with_added_extension(HISTORY_EXTENSION);
         Ok(if path.try_exists()? { files::read_json(&path)? } else { HandoffHistory::default() })
+    }
+
+    /// Returns 0 unless [`StateFile::write_claimed_generation`] has saved a generation.
+    pub fn read_claimed_generation(&self) -> u64 {
+        files::read_json(&self.target_path.with_added_extension(GENERATION_EXTENSION)).unwrap_or(0)
+    }
+
+    /// The caller holds the lock. A `generation` of 0 removes the file.
+    pub fn write_claimed_generation(&self, generation: u64) -> Result<(), FileError> {
+        let path = self.target_path.with_added_extension(GENERATION_EXTENSION);
+        match generation {
+            _ if generation == self.read_claimed_generation() => Ok(()),
+            0 => std::fs::remove_file(&path).map_err(|error| FileError::new(&path, error)),
+            _ => files::write_json(&path, &generation, WriteMode::Replace),
+        }
     }
 
     pub fn read_prefixes(&self) -> ProvenPrefixes {

@@ -9,7 +9,7 @@ use handoff_client::get_unix_time_ms;
 use handoff_client::verifier::{Evidence, HandoffHistory, TrustedState};
 use handoff_ledger::testing::{TestChain, build_parameters, build_transfer};
 use handoff_node::files::read_json;
-use handoff_types::{Checkpoint, Epoch, Height, Receipt, merkle};
+use handoff_types::{Checkpoint, Epoch, Generation, Hash, Height, Receipt, Round, merkle};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::timeout;
@@ -222,6 +222,47 @@ async fn verify_reports_no_fork_for_a_receipt_from_before_the_first_trusted_epoc
             .await?;
         let has_evidence = directory.path().join("state.json.evidence.json").exists();
         assert_eq!(has_evidence, generation.is_none());
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_reports_no_fork_with_a_state_from_before_the_first_trusted_epoch() -> Result<()> {
+    let (directory, now_ms) = (tempfile::tempdir()?, get_unix_time_ms());
+    let ((mut lost, state), (mut recovered, _)) = (start_chain(now_ms)?, start_chain(now_ms)?);
+    lost.commit_action(0, build_transfer(1, 2));
+    recovered.commit_generation(10);
+    recovered.commit_action(0, build_transfer(1, 3));
+    let (root, receipt) = (directory.path(), build_receipt_file(&recovered).0);
+    std::fs::write(
+        root.join("state.json"),
+        json!(state.verify_receipt(&receipt, now_ms)?).to_string(),
+    )?;
+    std::fs::write(root.join("receipt.json"), build_receipt_file(&lost).1.to_string())?;
+    let start_provider = async |first_trusted_epoch| {
+        let generation = Generation {
+            number: 10,
+            parent_id: Hash::default(),
+            plan_hash: Hash::default(),
+            branch_epoch: Epoch(0),
+            branch_rounds: [Round(0); 2],
+            log_size: 1,
+            first_trusted_epoch,
+        };
+        start_static_routes(vec![
+            ("/v1/checkpoint", json!(CheckpointInfo::from(&receipt.checkpoint)).to_string()),
+            ("/v1/generations", json!({ "generations": [generation] }).to_string()),
+        ])
+        .await
+    };
+    let (claiming_url, refuting_url) =
+        (start_provider(Epoch(2)).await?, start_provider(Epoch(0)).await?);
+    let both_urls = format!("{claiming_url},{refuting_url}");
+    for (urls, expected_code) in [(claiming_url, 4), (both_urls, 7)] {
+        run_command(root, &format!("light-client --state state.json --once --node {urls}"), 0)
+            .await?;
+        run_command(root, "verify receipt.json --state state.json", expected_code).await?;
+        assert_eq!(root.join("state.json.evidence.json").exists(), expected_code == 7);
     }
     Ok(())
 }
