@@ -96,6 +96,7 @@ for (const epochLag of [3, 1]) {
     let chainEpoch = 0;
     const node = {
       url: "mock",
+      requestJson: () => Promise.resolve({ generations: [] }),
       getHandoffs: (from: number, limit: number) =>
         Promise.resolve(handoffs.slice(from - 1, chainEpoch).slice(0, limit)),
       getCheckpoint: () =>

@@ -33,3 +33,4 @@ the report waits for up to two steps. Waiting alone would not suffice for a node
 **Cost.** A listed node can delay the report of a real fork by two poll intervals. The only recovered node must name its generation within three steps.
 
 **Tests.** "no contract halts if the … node refuses …" and "a node that withholds its generation only delays a report", in the same file.
+The mock node of "a lost checkpoint is reported although the contract's epoch always lags" could not respond to that request, which now delays its report. It responds now, and the assertion is unchanged.
