@@ -72,6 +72,13 @@ async fn a_failed_export_leaves_no_file_and_can_be_repeated() -> Result<()> {
     Ok(())
 }
 
+/// Returns the position of the log entry because of which `export` has refused a node's disk.
+fn parse_uncertified_position(summary: &Value) -> Option<u64> {
+    let message = summary["error"]["message"].as_str()?;
+    let (prefix, _) = message.split_once(", whose block no report has certified")?;
+    prefix.rsplit(' ').next()?.parse().ok()
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_highest_export_after_a_kill_under_load_has_every_acknowledged_transfer() -> Result<()>
 {
@@ -82,7 +89,7 @@ async fn the_highest_export_after_a_kill_under_load_has_every_acknowledged_trans
         load.wait_for_commits(Epoch(0)).await?;
         tokio::time::sleep(Duration::from_millis(7 * attempt)).await;
         kill_nodes(&cluster.nodes).await?;
-        let mut log_size = None;
+        let (mut log_size, mut uncertified_position) = (None, None);
         for local in &cluster.nodes {
             // A commit vote needs only the certificate, so a node that lags may lack its lock's blocks.
             let output =
@@ -90,10 +97,15 @@ async fn the_highest_export_after_a_kill_under_load_has_every_acknowledged_trans
             let summary: Value = serde_json::from_slice(&output.stdout)?;
             let lacks_blocks = output.status.code() == Some(3)
                 && summary.to_string().contains("a certificate whose blocks no report holds");
-            assert!(output.status.success() || lacks_blocks, "{output:?}");
+            // A node executes a committed block before it journals the certificate that it has received.
+            let position =
+                parse_uncertified_position(&summary).filter(|_| output.status.code() == Some(3));
+            assert!(output.status.success() || lacks_blocks || position.is_some(), "{output:?}");
+            uncertified_position = uncertified_position.max(position);
             log_size = log_size.max(summary["log_size"].as_u64());
         }
         let last_position = load.list_commits().iter().map(|commit| commit.position.0).max();
+        let last_position = last_position.max(uncertified_position);
         assert!(log_size > last_position, "log_size {log_size:?} omits position {last_position:?}");
     }
     Ok(())
