@@ -45,7 +45,7 @@ class Upgrade:
             return await self.apply_rolling()
         await self.injector.wait_for_handoffs([], 1)
         old_entry = await self.use_old_wallet("before.json")
-        # An attempt that misses `point` restarts the old program.
+        # An attempt that misses `point`, or at which an operator must not upgrade, restarts the old program.
         for _ in range(2 * MAX_ATTEMPTS):
             fault = await self.kill_nodes(point)
             if fault.is_effective:
@@ -127,9 +127,24 @@ class Upgrade:
             "lagging": len(epochs) > 1,
         }.get(point, max(states)[2] == point)
         fault.detail = f"stored (height, epoch, phase) {sorted(set(states))}"
+        if fault.is_effective and any(await asyncio.gather(*map(self.has_pending_owner_change, nodes))):
+            fault.is_effective = False
+            fault.detail += "; the precondition owner_change is unmet"
         if not fault.is_effective:
             fault.kind = "restart_old"
         return fault
+
+    async def has_pending_owner_change(self, node: Node) -> bool:
+        """On 0.4.0, a joiner that lowers its stake or leaves before its first epoch looks like a new owner."""
+        config_option = f"--config={node.command[node.command.index('--config') + 1]}"
+        process = await asyncio.create_subprocess_exec(
+            self.new_binary,
+            *("upgrade", "check", config_option),
+            stdout=asyncio.subprocess.DEVNULL,
+            stderr=asyncio.subprocess.PIPE,
+        )
+        _, errors = await process.communicate()
+        return b"\nowner_change: " in errors
 
     async def read_stored_state(self, node: Node) -> tuple[int, int, str] | None:
         """Runs the old program alone on a copy of the node's data. Returns None for a node without any."""
