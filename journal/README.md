@@ -697,6 +697,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [`?wait=false` from an unknown sender waited for the commit timeout](bugs/unwaited-admission-took-ten-seconds.md)
 - [Without a quorum, a `?wait=false` batch waits for two read barriers](bugs/unwaited-batch-takes-two-barriers.md)
 - [An older release's full disk could not be pruned](bugs/upgrade-on-full-disk.md)
+- [The upgrade test ignored a precondition](bugs/upgrade-test-ignored-precondition.md)
 - [An upstream held an observer at half speed](bugs/upstream-at-half-speed.md)
 - [The SDKs trusted an unidentified node, and a URL that had moved to another chain](bugs/url-moves-to-another-chain.md)
 - [Valid timing parameters break reads, restarts, the stop report and recovery](bugs/valid-parameters-break-operation.md)
