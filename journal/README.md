@@ -253,6 +253,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [The ceremony accepted a rehearsal's data directory](bugs/ceremony-accepts-rehearsal-directory.md)
 - [The check of timeouts missed an adversary that led without a commit](bugs/check-missed-a-leading-adversary.md)
 - [The promise checker failed after a pause of its virtual machine](bugs/checker-after-a-clock-jump.md)
+- [The simulator's checker forgot prepare votes from a replaced disk](bugs/checker-forgot-lost-prepare-votes.md)
 - [The promise checker fails when a killed node is reaped](bugs/checker-races-with-exit.md)
 - [The checker restarted a node whose directory was still locked](bugs/checker-restart-found-a-lock.md)
 - [The checker refused a documented rejection](bugs/checker-unproven-stake-rejection.md)

@@ -36,6 +36,8 @@ enum Carrier {
 #[derive(Default)]
 struct EpochHistory {
     votes: BTreeMap<(VoteKind, Round), VoteTarget>,
+    /// The prepare votes that `replace_disk` removed from `votes`. Peers may still aggregate them.
+    lost_prepare_votes: BTreeSet<VoteTarget>,
     proposals: BTreeMap<Round, Hash>,
     /// The lowest lock round that it reported in a timeout of each term.
     timeouts: BTreeMap<Term, Round>,
@@ -249,14 +251,19 @@ impl SigningHistory {
     }
 
     /// A replaced disk has no record of earlier signatures. They still bind the validator, except
-    /// for its prepare votes in a term that no certificate has reached: the nonce cannot commit
-    /// below those blocks, so they are never certified (`docs/protocol/safety.md`).
+    /// for its prepare votes in a term that no certificate has reached: if the nonce commits in an
+    /// earlier term, those blocks are never certified (`docs/protocol/safety.md`). Until then they can
+    /// be, so those votes still count toward a quorum.
     pub fn replace_disk(&mut self, checker: &Checker) {
         for (epoch, history) in &mut self.epochs {
             history.obligations = Obligations::default();
             let current_term = checker.get_current_term(*epoch);
-            history.votes.retain(|(kind, round), _| {
-                *kind == VoteKind::Commit || round.get_term() <= current_term
+            history.votes.retain(|(kind, round), target| {
+                let is_binding = *kind == VoteKind::Commit || round.get_term() <= current_term;
+                if !is_binding {
+                    history.lost_prepare_votes.insert(*target);
+                }
+                is_binding
             });
         }
     }
@@ -320,6 +327,9 @@ impl Simulation {
         let may_have_voted = |node: &NodeIndex| {
             let signing = self.nodes[*node].signing.as_ref();
             let history = signing.and_then(|signing| signing.epochs.get(&target.epoch));
+            if history.is_some_and(|history| history.lost_prepare_votes.contains(target)) {
+                return true;
+            }
             match history.and_then(|history| history.votes.get(&(VoteKind::Prepare, target.round)))
             {
                 Some(vote) => vote.block_hash == target.block_hash,

@@ -37,6 +37,13 @@ fn a_leader_skips_no_candidate_whose_fault_its_voters_cannot_see() -> Outcome {
     run_seed(569, None).map(drop)
 }
 
+/// In this seed, a leader's disk is rolled back before its term has a certificate. A lagging
+/// aggregator then completes a quorum with the leader's earlier prepare votes.
+#[test]
+fn a_prepare_vote_from_a_replaced_disk_counts_toward_a_quorum() -> Outcome {
+    run_seed(81_200_518, None).map(drop)
+}
+
 #[test]
 fn a_seed_determines_every_message() {
     for seeds in [[20, 20, 22], [21, 21, 23]] {
