@@ -18,3 +18,7 @@ build) let the slow leader lead for the whole 4 s in 5 runs. With the fix (`dev`
 leader that alone is persistently late now costs a view change.
 
 **Test.** `only_a_leader_that_is_persistently_late_without_a_cause_gets_a_complaint` in `crates/consensus/tests/rules/leadership.rs`.
+
+**On a shared host.** The test failed in two full runs at load averages of 200 and more. Side by side, the programs before and after the work on the peak load let the slow leader
+lead for the whole 4 s in 6 and 5 of 6 runs at a steady p50 of 164 to 1,007 ms, and in 2 and 1 of 6 at 85 to 174 ms. So that work did not cause it. The test now runs before all others and alone,
+which adds about 25 s. That avoids the limit above and does not remove it.
