@@ -291,7 +291,18 @@ fn peers_that_do_not_read_are_disconnected_once_their_queues_exceed_the_global_l
             sender.network.send(&[recipient.identity], Channel::Consensus, vec![0; 4_000_000])
         });
     }
-    let event = sender.events.recv_timeout(TIMEOUT).unwrap();
+    // The kernel's socket buffers take a varying part of those bytes, which the limit does not count.
+    // So the queues are refilled. A full queue refuses a message and disconnects no peer.
+    let deadline = Instant::now() + TIMEOUT;
+    let event = loop {
+        if let Ok(event) = sender.events.recv_timeout(Duration::from_secs(1)) {
+            break event;
+        }
+        assert!(Instant::now() < deadline, "none of {STALLED_COUNT} peers was disconnected");
+        for recipient in &recipients[1..] {
+            sender.network.send(&[recipient.identity], Channel::Consensus, vec![0; 4_000_000]);
+        }
+    };
     assert!(
         matches!(event, Event::Disconnected(peer) if peer.get_identity() != recipients[0].identity)
     );
