@@ -247,6 +247,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [Late blocks crossed a standby's claim, and split the votes](bugs/blocks-that-cross-a-claim.md)
 - [The documented bridge paid a deposit twice after a loss](bugs/bridge-claims-after-loss.md)
 - [Open: a node prunes into a bucket whose server lacks its disk](bugs/bucket-server-without-disk.md)
+- [The test of the global buffer limit depended on the kernel's buffers](bugs/buffer-test-depended-on-kernel.md)
 - [The last failures of the seeded campaign](bugs/campaign-failures.md)
 - [A node on a slow link never caught up](bugs/catch-up-on-slow-link.md)
 - [The ceremony accepts old node keys with which the chain cannot start](bugs/ceremony-accepts-old-keys.md)
