@@ -6,5 +6,5 @@
 the sockets' queues peaked at 225 to 357 MB. With a default receive buffer of 16 MB, the kernel took everything and the test never saw a disconnection. The node rightly disconnects nobody then.
 The failed run's buffers were not recorded. Whether the larger socket writes of 112 KiB make this more likely is not measured.
 
-**Fix.** The test refills the queues each second until a peer is disconnected. A queue admits no message from 8 MiB on, so the sender holds about as much as the test meant it to. The assertions are unchanged,
+**Fix.** The test refills the queues each second until a peer is disconnected. A queue admits no message from 8 MiB on, so refills of 1 MiB never exceed the original 12 MB for each peer. A second model found that refills of 4 MB could, and so might pass with twice the limit. The assertions are unchanged,
 and the test passes with that receive buffer.

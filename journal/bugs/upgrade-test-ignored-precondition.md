@@ -10,3 +10,5 @@ The documented precondition named only a joiner that has left.
 missed its point. Any other refusal still fails the run. The operator's page now names the lowered stake.
 
 **Test.** On the failed run's directories, the check returns true for the nodes that refused, and false for those that were converted.
+
+**Open.** A second model noted that the program under test decides the repetition, for any old release. So an occasional false `owner_change` would go unnoticed.

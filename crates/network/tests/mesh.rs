@@ -300,7 +300,9 @@ fn peers_that_do_not_read_are_disconnected_once_their_queues_exceed_the_global_l
         }
         assert!(Instant::now() < deadline, "none of {STALLED_COUNT} peers was disconnected");
         for recipient in &recipients[1..] {
-            sender.network.send(&[recipient.identity], Channel::Consensus, vec![0; 4_000_000]);
+            (0..4).for_each(|_| {
+                sender.network.send(&[recipient.identity], Channel::Consensus, vec![0; 1 << 20])
+            });
         }
     };
     assert!(
